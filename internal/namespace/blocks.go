@@ -44,6 +44,20 @@ func (known blockRows) entry(rows *tables.Reader, hash []byte) *blockRow {
 	return entry
 }
 
+// readAll reads the rows of those blocks that have not been read yet.
+func (known blockRows) readAll(rows *tables.Reader, hashes []block.Hash) {
+	var unread []*blockRow
+	var keys [][]byte
+	for _, hash := range hashes {
+		if entry := known[hash]; !entry.read {
+			unread, keys = append(unread, entry), append(keys, textKey(tableBlocks, hash[:]))
+		}
+	}
+	for i, row := range tables.GetEach[pb.Block](rows, keys) {
+		unread[i].row, unread[i].read = row, true
+	}
+}
+
 func (known blockRows) get(rows *tables.Reader, hash []byte) *pb.Block {
 	return known.entry(rows, hash).row
 }
@@ -80,8 +94,10 @@ func (s step) releaseBlock(hash []byte) { s.blocks.unread(hash).released++ }
 
 // saveBlocks ends an entry. A block that nothing names loses its row here, and nowhere else.
 func (s step) saveBlocks() {
+	hashes := slices.SortedFunc(maps.Keys(s.blocks), func(a, b block.Hash) int { return bytes.Compare(a[:], b[:]) })
+	s.blocks.readAll(s.rows, hashes)
 	var dead []*pb.Block
-	for _, hash := range slices.SortedFunc(maps.Keys(s.blocks), func(a, b block.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, hash := range hashes {
 		entry := s.blocks[hash]
 		if entry.released > 0 {
 			row := s.changeBlock(hash[:])
@@ -99,14 +115,27 @@ func (s step) saveBlocks() {
 			dead = append(dead, entry.row)
 		}
 	}
-	// Blocks that were written together tend to die together, and their pack is then changed once.
+	s.vacateAll(dead)
+}
+
+// vacateAll takes dead blocks out of their packs. Blocks that were written together tend to die together, and their
+// pack is then changed once.
+func (s step) vacateAll(dead []*pb.Block) {
 	slices.SortFunc(dead, func(a, b *pb.Block) int { return comparePacks(a.Pack, b.Pack) })
-	deadBytes := uint32(0)
+	var keys [][]byte
+	var deadBytes []uint32
 	for i, row := range dead {
-		if deadBytes += row.Size; i+1 == len(dead) || !samePack(row.Pack, dead[i+1].Pack) {
-			s.vacate(readPack(s.rows, row.Pack), deadBytes)
-			deadBytes = 0
+		if i == 0 || !samePack(row.Pack, dead[i-1].Pack) {
+			keys, deadBytes = append(keys, packKey(row.Pack)), append(deadBytes, 0)
 		}
+		deadBytes[len(keys)-1] += row.Size
+	}
+	for i, row := range tables.GetEach[pb.Pack](s.rows, keys) {
+		if row == nil {
+			s.rows.Fail(fmt.Errorf("pack %v is named by a block and has no row", packOfKey(keys[i])))
+			return
+		}
+		s.vacate(row, deadBytes[i])
 	}
 }
 

@@ -28,6 +28,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/repair"
 	"github.com/tidewater-imaging/varve/internal/seating"
 	"github.com/tidewater-imaging/varve/internal/store"
+	"github.com/tidewater-imaging/varve/internal/tables"
 	"github.com/tidewater-imaging/varve/internal/transport"
 	"github.com/tidewater-imaging/varve/internal/upkeep"
 	"github.com/tidewater-imaging/varve/internal/witness"
@@ -36,8 +37,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/witnesspb"
 )
 
-// otherMemoryBytes is what a node may use beside the buffers of its gateway, upkeep and repair before Go's garbage collector works harder.
-const otherMemoryBytes = 300 << 20
+// otherMemoryBytes is what a node may use beside its tables and the buffers of its gateway, upkeep and repair before Go's garbage collector works harder.
+const otherMemoryBytes = 140 << 20
 
 type node struct {
 	Config
@@ -91,7 +92,7 @@ func (n *node) prepare() (*membershippb.Identity, error) {
 }
 
 func (n *node) memoryLimitBytes() int64 {
-	limit := n.GatewayMemoryBytes + upkeep.MemoryBytes + otherMemoryBytes
+	limit := n.GatewayMemoryBytes + upkeep.MemoryBytes + tables.MemoryBytes + otherMemoryBytes
 	if n.record.Store {
 		limit += repair.MemoryBytes
 	}

@@ -18,10 +18,12 @@ import (
 	"github.com/tidewater-imaging/varve/internal/errs"
 )
 
+// MemoryBytes is the most that the tables cache, their memtables included. It is taken only as rows are read, and holds
+// those of one or two million files. Beyond that a row costs a read of a file, which doubles the cost of collection (journal 18).
+const MemoryBytes = 512 << 20
+
 const (
-	memtableBytes = 32 << 20
-	// Pebble charges its memtables to the cache, so this leaves about 128 MiB for blocks.
-	cacheBytes      = 128<<20 + memtableBytes
+	memtableBytes   = 32 << 20
 	bloomBitsPerKey = 10
 	closeWait       = 15 * time.Second
 )
@@ -88,7 +90,7 @@ func pebbleOptions(d *disk) *pebble.Options {
 		Logger:                      pebbleLogger{d},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatVirtualSSTables,
-		CacheSize:                   cacheBytes,
+		CacheSize:                   MemoryBytes,
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,

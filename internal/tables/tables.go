@@ -97,7 +97,7 @@ func (r *Reader) Get(key []byte, row Row) bool {
 		return false
 	}
 	if r.view != nil {
-		return r.getFromView(key, row)
+		return r.seek(r.view, key, row)
 	}
 	value, closer, err := r.batch.Get(r.prefixed(key))
 	if err != nil {
@@ -111,13 +111,38 @@ func (r *Reader) Get(key []byte, row Row) bool {
 	return r.err == nil
 }
 
-func (r *Reader) getFromView(key []byte, row Row) bool {
+// manyKeys is how many reads pay for an iterator of their own.
+const manyKeys = 16
+
+// GetEach reads the rows of some keys, and returns nil for each that has none. It costs least if the keys ascend: a
+// lone Get opens every file that may have its key, while these keep their places from one key to the next.
+func GetEach[R any, P interface {
+	*R
+	Row
+}](r *Reader, keys [][]byte) []P {
+	get := r.Get
+	if len(keys) >= manyKeys {
+		if c := r.cursor(nil, []byte{endOfKeys}); c.iter != nil {
+			defer c.Close()
+			get = func(key []byte, row Row) bool { return r.seek(c.iter, key, row) }
+		}
+	}
+	rows := make([]P, len(keys))
+	for i, key := range keys {
+		if row := P(new(R)); get(key, row) {
+			rows[i] = row
+		}
+	}
+	return rows
+}
+
+func (r *Reader) seek(iter *pebble.Iterator, key []byte, row Row) bool {
 	// To Pebble's default comparer the prefix is the whole key, so this is an exact search that uses the filters.
-	if !r.view.SeekPrefixGE(r.prefixed(key)) {
-		r.Fail(r.view.Error())
+	if !iter.SeekPrefixGE(r.prefixed(key)) {
+		r.Fail(iter.Error())
 		return false
 	}
-	value, err := r.view.ValueAndErr()
+	value, err := iter.ValueAndErr()
 	r.Fail(err)
 	r.decode(key, value, row)
 	return r.err == nil

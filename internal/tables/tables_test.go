@@ -280,3 +280,43 @@ func TestClosedTablesRefuseWithoutPanicking(t *testing.T) {
 		t.Fatal(b.Err())
 	}
 }
+
+func TestGetEachFindsWhatGetFindsForTheSameWork(t *testing.T) {
+	db := open(t, Options{FS: disktest.New()})
+	var keys [][]byte
+	for i := range 3 * manyKeys {
+		key := fmt.Sprintf("k%03d", i)
+		keys = append(keys, []byte(key))
+		put(t, db, 2, key+"=another group's")
+		if i%3 != 0 {
+			put(t, db, 1, key+"="+key)
+		}
+		if i == manyKeys {
+			must(t, db.Flush(context.Background()))
+		}
+	}
+	b, view := db.Batch(1), db.View(1)
+	defer b.Close()
+	defer view.Close()
+	b.Put(keys[0], row("in the batch"))
+	b.Delete(keys[1])
+	descending := slices.Clone(keys)
+	slices.Reverse(descending)
+	for _, r := range []*Reader{&b.Reader, view} {
+		for _, asked := range [][][]byte{keys, keys[:3], descending} {
+			start := r.Work()
+			rows := GetEach[consensuspb.Entry](r, asked)
+			middle := r.Work()
+			for i, key := range asked {
+				want := &consensuspb.Entry{}
+				if found := r.Get(key, want); found != (rows[i] != nil) || string(want.Data) != string(rows[i].GetData()) {
+					t.Errorf("%s is %v, and Get says %v", key, rows[i], want)
+				}
+			}
+			if each, lone := middle-start, r.Work()-middle; each != lone {
+				t.Errorf("the work is %d, and %d for lone reads", each, lone)
+			}
+		}
+		must(t, r.Err())
+	}
+}
