@@ -189,3 +189,21 @@ We changed no code and no limit.
 `make soak`, now built without cgo as the release is: 1,518 commits a second for ten minutes. Between its windows the stores went from 2,110 to 2,080 MiB, the logs from 138 to 137, and memory from
 6,058 to 6,089 (0.5%). At rest the shards took 1.000 times what is required. On a quiet machine of eight cores, a million files against ten thousand: a commit 1.03, a snapshot 1.03, a diff 1.11,
 collecting 1,000 blocks 1.77, and listings 1.03 to 1.34. A commit of 100,000 files held others up for 59 ms at worst.
+
+## Collecting failed again, and why it had no margin
+
+The next run gave **2.06** (17.6 and 36.1 ms), and one for a profile 2.03. Each dead block costs two reads at random places, its own row and its pack's. In the small
+namespace they are in the memtable. In the large one, half of their time went on fetching blocks of tables that the cache had dropped: it had 160 MiB, less two
+memtables, for more than that of block and pack rows alone. One run each, side by side on a busy machine, in ms:
+
+| | lone reads | through one iterator |
+| --- | --- | --- |
+| as it was | 19.3 and 40.4 (2.10); 22.1 and 42.2 (1.91) | 20.8 and 38.2 (1.84) |
+| blocks of 2 KiB | 20.2 and 41.8 (2.07) | |
+| no compression | 19.2 and 37.0 (1.93) | 19.8 and 35.3 (1.78) |
+| a cache of 512 MiB | 17.7 and 32.6 (1.84) | 22.0 and 31.6 (1.44) |
+| both of those | | 21.7 and 30.2 (1.39) |
+
+We took the larger cache and the iterator (225b0c9), and kept compression. On a quiet machine, in turns, the ratio went from 1.95, 1.97 and 2.00 to **1.55, 1.45 and 1.56**,
+and the large side from 37.6, 32.5 and 30.5 ms to 22.3, 25.1 and 20.3. The price is up to 352 MiB more memory on a node whose rows fill it. It moves the step and does not
+remove it: once a node's rows outgrow the cache, expect the first row of the table again.
