@@ -117,10 +117,7 @@ func Check(record *Record) Verdict {
 		verdict.Counts[expiring+"shards erased during faults"] += fault.Erased
 		verdict.Counts[expiring+"faults during which shards were erased"] += min(1, fault.Erased)
 	}
-	// Both are less than the truth. The count by uploads can even be negative, since failed uploads and upkeep fill the disks too.
-	// What was seen to go may be just those, so it counts only as far as the rows let go of acknowledged uploads.
-	seen := min(int(erasedBytes>>20), verdict.Counts[expiring+"MiB released under load"])
-	verdict.Counts[expiring+"MiB erased under load"] = max(verdict.Counts[expiring+"MiB erased under load"], seen)
+	// This only helps to read a run, and meets no floor: shards that moved, and those of failed uploads, are seen to go too.
 	verdict.Counts[expiring+"MiB seen erased during faults"] = int(erasedBytes >> 20)
 	return verdict
 }
