@@ -34,9 +34,9 @@ func (r *Reader) scan(lower, upper []byte, place func(*pebble.Iterator) bool) *C
 	return c
 }
 
-// cursor returns one that is not placed yet, and has no iterator if the reader has failed to make one.
+// cursor returns one that is not placed yet, and has no iterator if the reader has failed.
 func (r *Reader) cursor(lower, upper []byte) *Cursor {
-	if !r.open() {
+	if !r.readable() {
 		return &Cursor{reader: r}
 	}
 	lower, upper = appendKey(nil, r.group, lower), appendKey(nil, r.group, upper)
@@ -81,11 +81,15 @@ func (c *Cursor) moved(valid bool) {
 func (c *Cursor) Valid() bool { return c.reader.err == nil && c.iter.Valid() }
 
 // Next moves to the following row.
-func (c *Cursor) Next() { c.moved(c.next()) }
+func (c *Cursor) Next() {
+	if c.reader.err == nil {
+		c.moved(c.next())
+	}
+}
 
 // Seek moves to the first row at or after key.
 func (c *Cursor) Seek(key []byte) {
-	if c.iter != nil {
+	if c.reader.err == nil {
 		c.moved(c.seek(c.reader.prefixed(key)))
 	}
 }

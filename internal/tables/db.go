@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -43,6 +44,8 @@ type DB struct {
 	mu     sync.RWMutex
 	closed bool
 	users  sync.WaitGroup // views, batches and calls that are inside Pebble
+
+	readers atomic.Int64 // the views and batches among those
 }
 
 // Options say where the tables lie and what they may use.
@@ -79,6 +82,7 @@ func Open(o Options) (*DB, error) {
 	if err := db.disk.failure(); err != nil {
 		return nil, fmt.Errorf("open tables in %s: %w", o.Dir, errors.Join(err, db.Close()))
 	}
+	db.disk.sublevels = func() int32 { return db.pebble.Metrics().Levels[0].Sublevels }
 	db.disk.opened.Store(true)
 	db.disk.layBallast()
 	return db, nil
@@ -94,7 +98,7 @@ func pebbleOptions(d *disk) *pebble.Options {
 		MemTableSize:                memtableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       40,
+		L0StopWritesThreshold:       math.MaxInt32, // See awaitCompactions.
 		LBaseMaxBytes:               256 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.backgroundError,
@@ -140,6 +144,7 @@ func (db *DB) View(group uint64) *Reader {
 		db.users.Done()
 		return &Reader{group: group, err: err}
 	}
+	db.readers.Add(1)
 	return r
 }
 
@@ -148,6 +153,7 @@ func (db *DB) Batch(group uint64) *Batch {
 	if err := db.enter(); err != nil {
 		return &Batch{Reader: Reader{group: group, err: err}}
 	}
+	db.readers.Add(1)
 	return &Batch{Reader: Reader{db: db, group: group, batch: db.pebble.NewIndexedBatch()}}
 }
 
@@ -162,10 +168,19 @@ func (db *DB) Erase(group uint64) error {
 	if _, damaged := db.disk.damagedGroups.LoadAndDelete(group); damaged {
 		// A tombstone would leave the file to a compaction, which could not read it.
 		span := pebble.KeyRange{Start: appendKey(nil, group, nil), End: appendKey(nil, group, []byte{endOfKeys})}
-		return db.gapsOf(group).replace(func() error { return db.pebble.Excise(context.Background(), span) })
+		return db.replace(group, func() error { return db.pebble.Excise(context.Background(), span) })
 	}
 	// Its gaps would stay true, but are no longer worth their memory.
-	return db.gapsOf(group).replace(func() error { return b.batch.Commit(pebble.NoSync) })
+	return db.replace(group, func() error { return b.batch.Commit(pebble.NoSync) })
+}
+
+// replace runs a write that may put a group's rows anywhere. It may seem to succeed on tables that have failed.
+func (db *DB) replace(group uint64, write func() error) error {
+	if err := db.disk.failure(); err != nil {
+		return err
+	}
+	err := db.gapsOf(group).replace(write)
+	return cmp.Or(db.disk.failure(), err)
 }
 
 // Groups returns the groups that have rows.
@@ -193,6 +208,9 @@ func (db *DB) Flush(ctx context.Context) error {
 		return err
 	}
 	defer db.users.Done()
+	if err := db.disk.failure(); err != nil {
+		return err
+	}
 	flushed, err := db.pebble.AsyncFlush()
 	if err != nil {
 		return err
@@ -211,7 +229,7 @@ func (db *DB) Flush(ctx context.Context) error {
 func (db *DB) Full() bool { return db.disk.full() }
 
 // Close closes the tables without flushing them, once every view and batch is closed. It gives up on
-// one that stays open, such as a commit that waits for a dead disk.
+// one that stays open, such as a read that the disk never answers.
 func (db *DB) Close() error {
 	db.mu.Lock()
 	already := db.closed
@@ -228,11 +246,18 @@ func (db *DB) Close() error {
 		close(unused)
 		closed <- db.pebble.Close()
 	}()
-	select {
-	case <-unused:
-		return <-closed // Pebble finishes the compaction that it has begun, however long that takes.
-	case <-time.After(closeWait):
-		db.disk.fail(errAbandoned)
-		return errors.Join(errAbandoned, db.fence.raise())
+	for limit := time.After(closeWait); ; {
+		select {
+		case <-unused:
+			return <-closed // Pebble finishes the compaction that it has begun, however long that takes.
+		case <-time.After(retryPause):
+			if db.Full() {
+				db.disk.fail(errClosedFull) // A user may be waiting for a flush.
+			}
+		case <-limit:
+			db.disk.log.Error("the tables are still in use, and are abandoned", "views_and_batches", db.readers.Load(), "stacks", stacksInside())
+			db.disk.fail(errAbandoned)
+			return errors.Join(errAbandoned, db.fence.raise())
+		}
 	}
 }

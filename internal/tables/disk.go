@@ -27,6 +27,9 @@ type disk struct {
 	vfs.FS
 	log     *slog.Logger
 	ballast string
+	// spill takes the flushes that follow a failure. sublevels is set before opened.
+	spill     *vfs.MemFS
+	sublevels func() int32
 
 	opened, closing atomic.Bool
 	fullAt, warnAt  atomic.Pointer[time.Time]
@@ -43,7 +46,7 @@ type disk struct {
 
 func newDisk(o Options) *disk {
 	return &disk{
-		FS: o.FS, log: o.Log, ballast: o.FS.PathJoin(o.Dir, "ballast"),
+		FS: o.FS, log: o.Log, ballast: o.FS.PathJoin(o.Dir, "ballast"), spill: vfs.NewMem(),
 		onDamage: o.Damaged, onFail: o.Failed, failed: make(chan struct{}),
 	}
 }
@@ -97,7 +100,6 @@ func (d *disk) layBallast() {
 // attempt runs one step of writing the named file. A table fails on a full disk, so that Pebble removes
 // the part that it wrote and tries anew. Any other file waits for room.
 func (d *disk) attempt(name string, step func() error) error {
-	isTable := strings.HasSuffix(name, ".sst")
 	for {
 		err := d.failure()
 		if err == nil {
@@ -109,12 +111,12 @@ func (d *disk) attempt(name string, step func() error) error {
 		noRoom := vfs.IsNoSpaceError(err) && d.failure() == nil
 		if noRoom {
 			d.fullAt.Store(new(time.Now()))
-			if !isTable && d.Remove(d.ballast) == nil {
+			if !isTable(name) && d.Remove(d.ballast) == nil {
 				continue
 			}
 		}
 		time.Sleep(retryPause)
-		if !noRoom || isTable || !d.opened.Load() || d.closing.Load() {
+		if !noRoom || isTable(name) || !d.opened.Load() || d.closing.Load() {
 			return err
 		}
 	}
@@ -122,6 +124,11 @@ func (d *disk) attempt(name string, step func() error) error {
 
 // Create implements vfs.FS.
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushCategory {
+		if d.awaitCompactions(); d.draining() {
+			return d.spill.Create(d.PathBase(name), category)
+		}
+	}
 	f := &file{disk: d, name: name}
 	err := d.attempt(name, func() (err error) {
 		f.File, err = d.FS.Create(name, category)
@@ -162,7 +169,17 @@ type file struct {
 	name string
 }
 
-func (f *file) Write(p []byte) (written int, err error) {
+func (f *file) Write(p []byte) (int, error) {
+	if isTable(f.name) {
+		return f.writeAll(p)
+	}
+	if err := f.settle("write", func() error { _, err := f.writeAll(p); return err }); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (f *file) writeAll(p []byte) (written int, err error) {
 	err = f.disk.attempt(f.name, func() error {
 		n, err := f.writeSome(p[written:])
 		written += max(n, 0)
@@ -171,9 +188,16 @@ func (f *file) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
-func (f *file) Sync() error { return f.synced(f.File.Sync()) }
+func (f *file) Sync() error { return f.sync(f.File.Sync) }
 
-func (f *file) SyncData() error { return f.synced(f.File.SyncData()) }
+func (f *file) SyncData() error { return f.sync(f.File.SyncData) }
+
+func (f *file) sync(step func() error) error {
+	if isTable(f.name) {
+		return f.synced(step())
+	}
+	return f.settle("sync", func() error { return f.synced(step()) })
+}
 
 func (f *file) SyncTo(length int64) (bool, error) {
 	whole, err := f.File.SyncTo(length)

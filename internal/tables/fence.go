@@ -11,8 +11,8 @@ import (
 
 var errAbandoned = errors.New("the tables could not be closed, and were abandoned")
 
-// fence can cut a Pebble that will not close off from its folder, as the end of its process would. Once its flushes
-// fail, whoever waits for one waits for ever, and new tables must be able to take the place of the old all the same.
+// fence can cut a Pebble that will not close off from its folder, as the end of its process would. A user may
+// never leave, and new tables must be able to take the place of the old all the same.
 // Files that are open already are no business of the fence: a failed disk refuses writes to those.
 type fence struct {
 	vfs.FS

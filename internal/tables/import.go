@@ -93,7 +93,7 @@ func (im *Import) Commit() error {
 	}
 	defer im.db.users.Done()
 	span := pebble.KeyRange{Start: appendKey(nil, im.group, nil), End: appendKey(nil, im.group, []byte{endOfKeys})}
-	return im.db.gapsOf(im.group).replace(func() error {
+	return im.db.replace(im.group, func() error {
 		_, err := im.db.pebble.IngestAndExcise(context.Background(), im.paths, nil, nil, span)
 		return err
 	})

@@ -207,8 +207,13 @@ func (w *written) check(files vfs.FS) error {
 
 // Open implements vfs.FS.
 func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if d.draining() {
+		if f, err := d.spill.Open(d.PathBase(name)); err == nil {
+			return f, nil
+		}
+	}
 	f, err := d.FS.Open(name, options...)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !isTable(name) {
 		return f, err
 	}
 	return tableReader{f}, nil

@@ -79,6 +79,7 @@ func (r *Reader) Close() {
 	} else {
 		r.Fail(r.batch.Close())
 	}
+	r.db.readers.Add(-1)
 	r.db.users.Done()
 	r.db, r.gaps, r.made = nil, nil, nil
 }
@@ -91,9 +92,13 @@ func (r *Reader) open() bool {
 	return r.db != nil
 }
 
+// readable is false after the first failure too. Each read of a damaged table takes retryPause, and a caller may
+// make thousands before it looks at Err.
+func (r *Reader) readable() bool { return r.open() && r.err == nil }
+
 // Get reads a row into an empty message, and reports whether there was one.
 func (r *Reader) Get(key []byte, row Row) bool {
-	if !r.open() {
+	if !r.readable() {
 		return false
 	}
 	if r.view != nil {
@@ -124,7 +129,7 @@ func GetEach[R any, P interface {
 	if len(keys) >= manyKeys {
 		if c := r.cursor(nil, []byte{endOfKeys}); c.iter != nil {
 			defer c.Close()
-			get = func(key []byte, row Row) bool { return r.seek(c.iter, key, row) }
+			get = func(key []byte, row Row) bool { return r.readable() && r.seek(c.iter, key, row) }
 		}
 	}
 	rows := make([]P, len(keys))
@@ -231,7 +236,7 @@ func (b *Batch) Commit() error {
 	if b.open() && b.Err() == nil {
 		b.Fail(b.db.gapsOf(b.group).commit(b.batch))
 	}
-	return b.err
+	return b.Err()
 }
 
 // Group says whose rows these are.
