@@ -204,10 +204,13 @@ func TestAReaderThatHasFailedReadsNoMore(t *testing.T) {
 						read(&b.Reader)
 						read(view)
 					}
+					if b.Err() == nil || view.Err() == nil {
+						t.Errorf("the batch says %v, and the view %v", b.Err(), view.Err())
+					}
 				}()
 				defer time.Sleep(5 * time.Minute) // Abandoned tables end slowly.
-				if err := db.Close(); err != nil || b.Err() == nil || view.Err() == nil {
-					t.Fatalf("Close says %v, the batch %v, and the view %v", err, b.Err(), view.Err())
+				if err := db.Close(); err != nil {
+					t.Fatal(err)
 				}
 			})
 		})
