@@ -24,6 +24,7 @@ const (
 	defaultDownAfter            = 10 * time.Second
 	defaultRepairAfter          = 10 * time.Minute
 	defaultReplaceAfter         = time.Minute
+	defaultHungAfter            = time.Minute
 	defaultCompareEvery         = 6 * time.Hour
 	defaultRepairBytesPerSecond = 64 << 20
 	minDownAfter                = 100 * time.Millisecond
@@ -62,6 +63,8 @@ type Config struct {
 	CompareEvery time.Duration
 	// DownAfter is how long a node may be silent before it is marked down. 0 means 10 s.
 	DownAfter time.Duration
+	// HungAfter is how long one call to a disk may take, while the process runs, before the disk counts as failed. 0 means a minute.
+	HungAfter time.Duration
 	// RepairAfter is how long a node may be down before its shards are rebuilt, and ReplaceAfter before its replicas
 	// are replaced. RecodeAfter is how long small blocks stay copies. ScrubEvery is how often every shard is read.
 	// RepairBytesPerSecond is a store's budget for rebuilding and moving shards. 0 means the defaults above.
@@ -82,6 +85,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.RepairAfter, c.ReplaceAfter = cmp.Or(c.RepairAfter, defaultRepairAfter), cmp.Or(c.ReplaceAfter, defaultReplaceAfter)
 	c.RecodeAfter, c.ScrubEvery = cmp.Or(c.RecodeAfter, upkeep.DefaultRecodeAfter), cmp.Or(c.ScrubEvery, upkeep.DefaultScrubEvery)
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, defaultRepairBytesPerSecond)
+	c.HungAfter = cmp.Or(c.HungAfter, defaultHungAfter)
 	c.CompareEvery = cmp.Or(c.CompareEvery, defaultCompareEvery)
 	c.LeaseLife = cmp.Or(c.LeaseLife, gateway.DefaultLeaseLife)
 	c.Log = cmp.Or(c.Log, slog.Default())
@@ -92,7 +96,7 @@ func (c Config) withDefaults() (Config, error) {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):
 		return c, errs.New(errs.Invalid, "a node needs a directory and an address to listen on")
 	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond) < 0,
-		min(c.Tick, c.LeaseLife, c.TransactionLife, c.TrashFor, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery) < 0:
+		min(c.Tick, c.LeaseLife, c.TransactionLife, c.TrashFor, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.DownAfter < minDownAfter:
 		return c, errs.New(errs.Invalid, "a node cannot be marked down after less than %v", minDownAfter)

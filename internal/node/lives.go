@@ -40,11 +40,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	var unfit *membership.Unfit
 	for renewals := 0; ; renewals++ {
 		n := &node{Config: config, syncs: &witness.Syncs{FS: config.FS}, unfit: unfit}
+		n.storeFS, n.metaFS = watchFS(n.syncs), watchFS(n.syncs)
 		n.Listener = port.turn(ctx)
 		err := n.run(ctx)
 		found, renew := errors.AsType[membership.Unfit](err)
-		if errors.Is(err, meta.ErrSetAside) && !renew {
-			// The incarnation goes on, with its shards. The meta role bounds how often this can happen.
+		if (errors.Is(err, meta.ErrSetAside) || errors.Is(err, errDiskBack)) && !renew {
+			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen.
 			if unfit, renewals = nil, renewals-1; ctx.Err() != nil {
 				return nil
 			}

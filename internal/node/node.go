@@ -53,6 +53,8 @@ type node struct {
 	// syncs is the FS of the roles.
 	syncs   *witness.Syncs
 	witness *witness.Witness
+	// storeFS and metaFS lie over syncs, and tell when a role's disk hangs.
+	storeFS, metaFS *watchedFS
 	// unfit is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
 	unfit   *membership.Unfit
 	newborn bool
@@ -104,7 +106,7 @@ func (n *node) openStore(identity *membershippb.Identity) (err error) {
 		return nil
 	}
 	dir := n.FS.PathJoin(n.Dir, storeFolder)
-	config := store.Config{FS: n.syncs, Dir: dir, ReserveBytes: n.ReserveBytes, MustExist: identity.HasRun, Log: n.Log}
+	config := store.Config{FS: n.storeFS, Dir: dir, ReserveBytes: n.ReserveBytes, MustExist: identity.HasRun, Log: n.Log}
 	n.store, err = store.Open(config)
 	// The incarnation goes on, since a new one would cost the replicas and the other shards, which may be needed.
 	// A lone node has nobody to repair from, so it waits for the part to be put back.
@@ -211,6 +213,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	})
 	group.Go(func() error { return n.witness.Run(ctx, parts.Host, n.store) })
 	group.Go(func() error { n.discardFormer(ctx, parts.Maps, parts.Net.Self()); return nil })
+	group.Go(func() error { return n.watchDisks(ctx) })
 	if n.server != nil {
 		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta) })
 	}
@@ -242,11 +245,11 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	if n.store != nil {
 		n.store.Hold(standing == witness.Held)
 		n.store.Serve(parts.Net)
-		parts.FreeBytes, parts.StoreDead = n.store.FreeBytes, n.store.Dead
+		parts.FreeBytes, parts.StoreDead = unhung(n.store.FreeBytes), n.store.Dead
 	}
 	if n.record.Meta {
 		server, err := meta.Open(meta.Config{
-			FS: n.syncs, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
+			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			Tick: n.Tick, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Held: standing == witness.Held, Probation: standing == witness.Unproven, Unsure: n.witness.Unsure, Excused: n.witness.Excused,
 		})

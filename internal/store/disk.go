@@ -42,6 +42,7 @@ type disk struct {
 
 	failed        atomic.Pointer[error]
 	dead          atomic.Bool  // it has failed, and not for lack of room or of files, nor for its index's contents
+	hung          atomic.Bool  // some call to it has long been under way
 	suspected     atomic.Bool  // some file has given an error since the last probe
 	promisedBytes atomic.Int64 // to large shards that are still arriving
 	starved       atomic.Int32 // writes of the index that wait for room

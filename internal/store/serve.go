@@ -38,7 +38,10 @@ func (s *Store) Hold(held bool) { s.held.Store(held) }
 
 func (s *Store) refusal() error {
 	if s.held.Load() {
-		return errs.New(errs.Unavailable, "the store takes no shards until the witnesses of its last stop have answered")
+		return errs.New(errs.Unavailable, "the store takes no shards until another node has recorded its start")
+	}
+	if s.disk.hung.Load() {
+		return errs.New(errs.Unavailable, "the store's disk hangs")
 	}
 	return nil
 }

@@ -30,13 +30,23 @@ func (d *disk) suspect(err error) error {
 	return err
 }
 
-// Dead reports whether the disk has failed in a way that will not pass, so that nobody should count on its shards.
+// Dead reports whether the disk has failed in a way that will not pass, or hangs, so that nobody should count on its shards.
 // They are still served as far as they read, and nothing is erased for it.
-func (s *Store) Dead() bool { return s.disk.dead.Load() }
+func (s *Store) Dead() bool { return s.disk.dead.Load() || s.disk.hung.Load() }
+
+// SetHung says that a call to the disk has not returned for too long, or that the disk answers again. Unlike a failure
+// this may pass: a sync that succeeds late has done all that a prompt one does.
+func (s *Store) SetHung(hung bool) {
+	if s.disk.hung.Store(hung); hung {
+		s.disk.log.Error("the disk hangs, and the store takes no shards until it answers", "dir", s.disk.dir)
+	} else {
+		s.disk.log.Info("the store's disk answers again", "dir", s.disk.dir)
+	}
+}
 
 // checkAlive keeps a dead store from saying what it has, which it would do from memory.
 func (d *disk) checkAlive() error {
-	if d.dead.Load() {
+	if d.dead.Load() || d.hung.Load() {
 		return errs.New(errs.Unavailable, "the store's disk has failed, so it cannot tell which shards it has")
 	}
 	return nil
@@ -47,7 +57,7 @@ func (d *disk) checkAlive() error {
 func (s *Store) Watch(ctx context.Context) {
 	ticker := time.NewTicker(probeEvery)
 	defer ticker.Stop()
-	for failures := 0; !s.Dead(); {
+	for failures := 0; !s.disk.dead.Load(); {
 		select {
 		case <-ctx.Done():
 			return

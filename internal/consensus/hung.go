@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"errors"
+
+	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+var errHung = errors.New("a call to it has not returned")
+
+// Hung stops every replica, as a failed disk does, so that they are reported lost and replaced. It waits for nothing,
+// since the loop itself may be in a read that hangs. It reports false if the host had stopped already.
+func (h *Host) Hung() bool {
+	if h.stopped() != nil {
+		return false
+	}
+	h.fail(errHung)
+	// Idle followers would go on believing in a leader whose loop cannot tell them that it has stopped.
+	nudges := map[transport.Peer][]*consensuspb.Message{}
+	for _, r := range h.allReplicas() {
+		r.statusMu.Lock()
+		status := r.status
+		r.statusMu.Unlock()
+		for _, id := range status.Voters {
+			if status.Leader == r.id && id != r.id {
+				nudges[id.Peer()] = append(nudges[id.Peer()], &consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(id), Nudge: true})
+			}
+		}
+	}
+	for peer, messages := range nudges {
+		h.config.Net.Send(peer, transport.Control, kindBatch, &consensuspb.Batch{Format: wireFormat, Messages: messages})
+	}
+	return errors.Is(h.Soundness().Failure, errHung)
+}
