@@ -21,6 +21,7 @@ import (
 //
 // It then takes the highest term that it was told, with the vote of that term spent, and the newest log
 // that it was told of as its floor: it acts in elections as if that log were its own. model/probation.pml checks this.
+// After a clean stop it may be acquitted instead (acquittal.go).
 
 // doubts is what the host has been told about its disk and its peers.
 type doubts struct {
@@ -29,6 +30,7 @@ type doubts struct {
 	unproven bool // Release asked for probation; it belongs to the loop
 	unsure   question
 	excuse   atomic.Pointer[func(Absence) bool]
+	records  atomic.Pointer[Records]
 }
 
 // question is put to the host's owner about one replica. Until the owner has said how, the answer is no.
@@ -89,6 +91,7 @@ func (h *Host) Settled() bool {
 type standing struct {
 	barred    atomic.Bool // it is held or on probation
 	unsettled atomic.Bool // it is barred or below its floor
+	doubted   atomic.Bool // it is so for a reason that no proof of the last stop would remove
 
 	held    bool
 	inquiry *inquiry // from the start of probation until the floor is reached
@@ -122,6 +125,7 @@ func (r *replica) publishStanding(waitingFor []ReplicaID) {
 	defer r.statusMu.Unlock()
 	r.barred.Store(r.held || r.onProbation())
 	r.unsettled.Store(r.held || r.inquiry != nil)
+	r.doubted.Store(r.inquiry != nil && !r.inquiry.ofStart)
 	r.status.Probation, r.status.WaitingFor = r.barred.Load(), waitingFor
 	r.status.Lost = slices.DeleteFunc(slices.Clone(waitingFor), func(id ReplicaID) bool { return !r.inquiry.lost[id] })
 }
@@ -131,7 +135,7 @@ func (r *replica) onProbation() bool { return r.inquiry != nil && !r.served }
 func (r *replica) belowFloor() bool { return position{r.lastTerm, r.last}.before(r.floor) }
 
 func (r *replica) barredError() error {
-	if r.barred.Load() {
+	if r.barred.Load() && (r.doubted.Load() || !r.host.proven()) {
 		return errs.New(errs.Unavailable, "this replica of group %x is on probation, since its disk may be old", r.group)
 	}
 	return nil
@@ -143,6 +147,7 @@ func (r *replica) stillHeld() bool {
 	if r.held && !d.held.Load() {
 		if r.held = false; d.unproven && r.inquiry == nil {
 			r.inquiry = newInquiry(rand.Uint64())
+			r.inquiry.ofStart = true
 		}
 		r.publishStanding(nil)
 	}

@@ -23,6 +23,9 @@ type inquiry struct {
 	answers map[ReplicaID]*consensuspb.Answer // the last from each
 	lost    map[ReplicaID]bool                // by its last word, be that an answer or none
 	leader  ReplicaID                         // the last that acted as one
+	vouched *consensuspb.Answer               // a leader's, until enough voters have recorded this run
+	// ofStart says that nothing is held against the replica but that its node has restarted.
+	ofStart bool
 
 	nextRound, pauseTicks uint64
 }
@@ -77,7 +80,10 @@ func (r *replica) tickStanding() {
 func (r *replica) askAgain() {
 	q := r.inquiry
 	r.review()
-	if r.onProbation() && q.leader != 0 {
+	if r.inquiry == nil {
+		return
+	}
+	if r.onProbation() && q.leader != 0 && q.vouched == nil {
 		r.probe(q.leader, true)
 	}
 	for _, id := range r.witnesses() {
@@ -113,19 +119,23 @@ func (r *replica) hearAnswer(from ReplicaID, a *consensuspb.Answer) {
 		r.learnMembers(a.Members)
 		r.review()
 	} else if r.onProbation() {
-		r.endProbation(a.Term, position{a.LastTerm, a.LastIndex})
+		q.vouched = a
+		r.endEarly()
 	}
 }
 
 // review ends probation, or sets the floor anew, if all have answered.
 func (r *replica) review() {
+	if r.onProbation() && r.endEarly() {
+		return
+	}
 	var missing []ReplicaID
 	q, witnesses := r.inquiry, r.witnesses()
 	for _, id := range witnesses {
 		if _, asked := q.asked[id]; !asked {
 			r.probe(id, false)
 		}
-		if q.answers[id] == nil {
+		if q.answers[id] == nil || r.onProbation() && !r.recordedBy(id) {
 			missing = append(missing, id)
 		}
 	}

@@ -130,7 +130,11 @@ func (r report) addGroups() {
 // addWaits names who is waited for under rule 8, which is the one wait that may need an operator.
 func (r report) addWaits(waits []witness.Wait) {
 	var culprits, commands []string
+	why := "too few other nodes have answered to show that nothing has happened since a clean stop (of three nodes, it takes all)"
 	for _, wait := range waits {
+		if !wait.Clean {
+			why = "after a crash a disk may be older than it looks"
+		}
 		waiter := "node " + nodeName(r.m, wait.Node)
 		if wait.Group == cluster.RootGroup {
 			waiter = rootName
@@ -148,7 +152,7 @@ func (r report) addWaits(waits []witness.Wait) {
 	slices.Sort(commands)
 	if len(culprits) > 0 {
 		r.add(healthError, "GROUP_WAITING", reasons{
-			naming("after a crash a disk may be older than it looks, so these wait until a node returns with its own", slices.Compact(culprits)),
+			naming(why+", so these wait until a node returns with its own", slices.Compact(culprits)),
 			naming("if that disk or its replicas are gone for good, say so (a node that runs again will stay)", slices.Compact(commands)),
 		}.String())
 	}

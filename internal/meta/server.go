@@ -41,10 +41,10 @@ type Config struct {
 	MustExist   bool
 	// CompareEvery and ScrubEvery are those of consensus.Config.
 	CompareEvery, ScrubEvery time.Duration
-	// Held and Probation are those of consensus.Config, and Unsure and Excused go to the host. Both may be nil.
-	Held, Probation bool
-	Unsure          func(group uint64, id consensus.ReplicaID) bool
-	Excused         func(consensus.Absence) bool
+	// Held is that of consensus.Config, and Unsure and Excused go to the host. Both may be nil.
+	Held    bool
+	Unsure  func(group uint64, id consensus.ReplicaID) bool
+	Excused func(consensus.Absence) bool
 }
 
 // Server is a node's meta role.
@@ -74,7 +74,7 @@ func Open(c Config) (*Server, error) {
 	host, err := consensus.Open(consensus.Config{
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
-		MustExist: c.MustExist, Held: c.Held, Probation: c.Probation,
+		MustExist: c.MustExist, Held: c.Held,
 	})
 	if err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ func (n *node) run(ctx context.Context) (err error) {
 			err = errors.Join(err, closer())
 		}
 		if err == nil {
-			n.sealDisk()
+			n.recordStop()
 		}
 	}()
 	identity, err := n.prepare()

@@ -34,7 +34,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/witness"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
-	"github.com/tidewater-imaging/varve/proto/witnesspb"
 )
 
 // otherMemoryBytes is what a node may use beside its tables and the buffers of its gateway, upkeep and repair before Go's garbage collector works harder.
@@ -58,9 +57,8 @@ type node struct {
 	// unfit is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
 	unfit   *membership.Unfit
 	newborn bool
-	// stopping says that the life ends because it was asked to, and seal is what its witnesses then gave it.
+	// stopping says that the life ends because it was asked to.
 	stopping bool
-	seal     *witnesspb.Seal
 	// closers run last to first.
 	closers []func() error
 }
@@ -241,9 +239,8 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	if err := n.openWitness(parts); err != nil {
 		return parts, err
 	}
-	standing := n.witness.Standing()
 	if n.store != nil {
-		n.store.Hold(standing == witness.Held)
+		n.store.Hold(!n.newborn)
 		n.store.Serve(parts.Net)
 		parts.FreeBytes, parts.StoreDead = unhung(n.store.FreeBytes), n.store.Dead
 	}
@@ -251,7 +248,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		server, err := meta.Open(meta.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			Tick: n.Tick, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
-			Held: standing == witness.Held, Probation: standing == witness.Unproven, Unsure: n.witness.Unsure, Excused: n.witness.Excused,
+			Held: !n.newborn, Unsure: n.witness.Unsure, Excused: n.witness.Excused,
 		})
 		if err != nil {
 			return parts, err

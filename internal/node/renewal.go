@@ -118,28 +118,28 @@ func (n *node) openWitness(parts membership.Parts) (err error) {
 	return err
 }
 
-// takeLeave hands out the ticket of a clean stop, while there are links to do it by.
+// takeLeave chooses the witnesses of a clean stop, while there are links to do it by.
 func (n *node) takeLeave() error {
 	if n.stopping {
-		n.seal = n.witness.Leave()
+		n.witness.Leave()
 	}
 	return nil
 }
 
-// sealDisk records the stop and makes that ticket count, once nothing more can be written.
-func (n *node) sealDisk() {
+// recordStop comes once nothing more can be written.
+func (n *node) recordStop() {
 	if !n.stopping || n.witness == nil || n.store != nil && n.store.Err() != nil {
 		return
 	}
-	settled := n.server == nil || n.server.Host().Settled()
-	if err := n.witness.RecordStop(settled); err != nil {
-		n.Log.Warn("cannot record the clean stop, so it will count as a crash", "error", err)
+	settled, doubted := true, false
+	if n.server != nil {
+		settled, doubted = n.server.Host().Settled(), n.server.Host().Doubted()
 	}
-	if n.seal == nil || !settled {
+	if doubted {
 		return
 	}
-	if err := n.witness.Seal(n.seal); err != nil {
-		n.Log.Warn("cannot record the clean stop, so the next start will be on probation", "error", err)
+	if err := n.witness.RecordStop(settled); err != nil {
+		n.Log.Warn("cannot record the clean stop, so it will count as a crash", "error", err)
 	}
 }
 
@@ -155,7 +155,7 @@ func witnessMetrics(current func() *running) []prometheus.Collector {
 	return []prometheus.Collector{
 		gauge("varve_disk_counter", "The counter by which an old image of this disk would be known.", (*witness.Witness).Count),
 		gauge("varve_disk_counter_witnessed", "The highest value of it that half of this node's watchers have.", (*witness.Witness).Witnessed),
-		gauge("varve_start_standing", "0 while this start is held, 1 if it is proven to have the node's last disk, and 2 if it is not.",
+		gauge("varve_start_standing", "1 if this start is proven to have the node's last disk, 2 if it cannot be, and 0 while it may yet be.",
 			func(w *witness.Witness) uint64 { return uint64(w.Standing()) }),
 	}
 }

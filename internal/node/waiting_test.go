@@ -77,7 +77,7 @@ func (o *outage) image(name string) node.Config {
 	return config
 }
 
-// end returns the disks that a crash or a clean stop of the nodes leaves. None of them takes another's ticket.
+// end returns the disks that a crash or a clean stop of the nodes leaves. None of them hears another stop.
 func (o *outage) end(crash bool, names ...string) (disks []node.Config) {
 	o.partition(func(from, to string) bool {
 		ends := func(address string) bool { return slices.Contains(names, strings.TrimSuffix(address, ":1")) }
@@ -107,10 +107,10 @@ func (o *outage) everyone() []string {
 	return names
 }
 
-// expectWait checks that a group waits for the first voter, for longer than watchers take, and that status says what to do.
-func (o *outage) expectWait(group string) {
+// expectNoAnswer asks for longer than watchers take.
+func (o *outage) expectNoAnswer(via string) {
 	o.t.Helper()
-	c, name := o.client(o.nodes[o.voters[1]]), o.voters[0]
+	c := o.client(o.nodes[via])
 	ctx, cancel := context.WithTimeout(o.t.Context(), 6*time.Second)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
@@ -118,6 +118,13 @@ func (o *outage) expectWait(group string) {
 			o.t.Fatalf("after commit %d the namespace answers without the operator's word: %+v", o.head, ns)
 		}
 	}
+}
+
+// expectWait checks that a group waits for the first voter, and that status says what to do.
+func (o *outage) expectWait(group string) {
+	o.t.Helper()
+	o.expectNoAnswer(o.voters[1])
+	c, name := o.client(o.nodes[o.voters[1]]), o.voters[0]
 	o.await("status names the wait", func() bool {
 		status, _ := c.Status(o.t.Context())
 		return slices.ContainsFunc(status.Problems, func(p client.Problem) bool {

@@ -28,8 +28,7 @@ func (w *Witness) Excused(a consensus.Absence) bool {
 	defer w.mu.Unlock()
 	lost := a.Lost || m.Lost(a.Group, a.Voter)
 	vacated := a.Group == cluster.RootGroup && w.vacated[a.Voter.Peer()]
-	// A proven start is on probation only where a leader has shown a replica that it is old after all.
-	return w.cleared && (w.givenUp(m, a.Group, a.Voter, lost) || w.clean && w.standing == Unproven && (lost || vacated))
+	return w.cleared && (w.givenUp(m, a.Group, a.Voter, lost) || (lost || vacated) && w.uncontested() && w.recordedByMost(a))
 }
 
 // left reports whether the map proves that a voter has left, and the replica knows of all who took over from it.
@@ -107,9 +106,7 @@ func (w *Witness) awaited(m *cluster.Map) []transport.Peer {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.standing == Held {
-		peers = append(peers, w.poll(m).silent...)
-	} else if !w.cleared && len(peers) > 0 {
+	if !w.cleared && len(peers) > 0 {
 		peers = append(peers, w.silentWatchers(m)...)
 	}
 	for peer := range w.vacated {
@@ -143,14 +140,7 @@ func (w *Witness) handleWaits(_ transport.Peer, _ []byte, reply transport.Reply)
 
 func (w *Witness) waits() *pb.Waits {
 	m := w.Maps.Map()
-	w.mu.Lock()
-	held, holders := w.standing == Held, w.poll(m).silent
-	w.mu.Unlock()
-	waits := &pb.Waits{}
-	if held {
-		waits.Waits = append(waits.Waits, &pb.Wait{Missing: convert(holders, toWire)})
-		return waits
-	}
+	waits := &pb.Waits{Clean: w.Standing() == Pending}
 	for group, status := range w.waiting() {
 		waits.Waits = append(waits.Waits, w.describeWait(m, group, status))
 	}

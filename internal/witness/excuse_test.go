@@ -18,18 +18,7 @@ func voter(node uint32) consensus.ReplicaID {
 }
 
 func lostVoter() consensus.Absence {
-	return consensus.Absence{Group: cluster.RootGroup, Voter: voter(2), Lost: true}
-}
-
-// stopWithoutTicket is how a node stops when its whole cluster does.
-func (r *rig) stopWithoutTicket(settled bool) *vfs.MemFS {
-	l := r.lives[subject]
-	l.cancel()
-	<-l.ended
-	l.Leave()
-	must(r.t, l.RecordStop(settled))
-	r.mesh.Stop(subject)
-	return l.image()
+	return consensus.Absence{Group: cluster.RootGroup, Voter: voter(2), Lost: true, Voters: []consensus.ReplicaID{voter(1), voter(2), voter(4)}}
 }
 
 func (r *rig) expectNoExcuse(l *life) {
@@ -40,7 +29,7 @@ func (r *rig) expectNoExcuse(l *life) {
 
 func TestALostVoterIsExcusedAfterACleanStopButNotAfterTheCrashThatFollows(t *testing.T) {
 	r := newRig(t, 4)
-	l := r.start(subject, r.stopWithoutTicket(true))
+	l := r.start(subject, r.stop(subject))
 	r.await("it is excused", func() bool { return l.Excused(lostVoter()) })
 	if l.Excused(consensus.Absence{Group: cluster.RootGroup, Voter: voter(2)}) {
 		t.Fatal("a voter that is only silent is excused")
@@ -54,31 +43,36 @@ func TestALostVoterIsExcusedAfterACleanStopButNotAfterTheCrashThatFollows(t *tes
 
 func TestAStopOnProbationIsNotClean(t *testing.T) {
 	r := newRig(t, 4)
-	r.expectNoExcuse(r.start(subject, r.stopWithoutTicket(false)))
+	r.start(subject, r.crash(subject))
+	r.awaitWitnessed()
+	r.expectNoExcuse(r.start(subject, r.stopAs(subject, false)))
 }
 
 func TestAFolderFromAnotherTimeMakesAStopUnclean(t *testing.T) {
 	r := newRig(t, 4)
-	image := r.stopWithoutTicket(true)
+	image := r.stop(subject)
 	must(t, membership.SaveRecord(image, folder, stopFile, &pb.Stop{Mark: &pb.Mark{Run: 1, Count: 1}}))
 	r.expectNoExcuse(r.open(subject, image, false))
 }
 
 func TestWitnessesThatLostTheirDisksCountAgainstACleanStop(t *testing.T) {
-	r := newRig(t, 5)
-	image := r.stopWithoutTicket(true)
-	for wiped := uint32(2); wiped <= 3; wiped++ {
+	r := newRig(t, 6)
+	image := r.stop(subject)
+	for _, wiped := range []uint32{2, 3, 5} {
 		r.crash(wiped)
 		r.change(wiped, func(node *clusterpb.Node) { node.Incarnation++ })
+		blank := vfs.NewCrashableMem()
+		must(t, blank.MkdirAll(folder, 0o700))
+		r.open(wiped, blank, true)
 	}
 	r.expectNoExcuse(r.start(subject, image))
 }
 
 func TestWitnessesOfAStopKnowOfTheNextRunThoughTheyAreNoWatchers(t *testing.T) {
 	r := newRig(t, 12)
-	image := r.stopWithoutTicket(true)
+	image := r.stop(subject)
 	l := r.start(subject, image)
-	for _, peer := range l.holders(r.maps.Map()) {
+	for _, peer := range l.candidates(r.maps.Map()) {
 		r.await("a witness has saved the run", func() bool {
 			saved := &Witness{Config: Config{FS: r.lives[peer.Node].image(), Dir: "/"}}
 			must(t, saved.load())

@@ -37,7 +37,7 @@ func (w *Witness) load() error {
 	case missing || errors.Is(err, membership.ErrChecksum):
 		// Counting from nothing in the old lineage would make a sound disk look old.
 		w.Log.Warn("the ledger is lost, so the counter begins again", "error", err)
-		w.ledger = &pb.Ledger{Lineage: rand.Uint64() | 1, Seal: w.anyStamp()}
+		w.ledger = &pb.Ledger{Lineage: rand.Uint64() | 1}
 		return nil
 	}
 	return err
@@ -56,13 +56,15 @@ func (w *Witness) save(raise bool) error {
 	err := membership.SaveRecord(w.FS, w.Dir, ledgerFile, saved)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err != nil {
+	if w.unsavable = err != nil; w.unsavable {
 		w.Log.Debug("cannot save the ledger", "error", err)
 		w.dirty = true
-	} else if raise {
+		return err
+	}
+	if w.saved = saved; raise {
 		w.synced = saved.Runs[len(saved.Runs)-1]
 	}
-	return err
+	return nil
 }
 
 // advance raises the counter in the name of a run.

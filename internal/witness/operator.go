@@ -42,15 +42,16 @@ func tellRoot(ctx context.Context, net *transport.Net, m *cluster.Map, word *pb.
 			peers = append(peers, peer)
 		}
 	}
-	callAll(ctx, net, peers, kindExcuse, word)
+	callAll(ctx, net, peers, kindExcuse, func(transport.Peer) transport.Message { return word })
 }
 
-// Wait is a replica that rule 8 keeps from voting, or a node that it keeps from starting.
+// Wait is a replica that rule 8 keeps from voting.
 type Wait struct {
 	// Node is the one that waits.
-	Node uint32
-	// Group is 0 if the whole node waits, for the witnesses of its last clean stop.
+	Node  uint32
 	Group uint64
+	// Clean says that the node stopped cleanly, and that the wait would also end if more witnesses of that stop answered.
+	Clean bool
 	// For are those whose return, or removal, would end the wait.
 	For []transport.Peer
 	// Lost are the voters among them that will never answer in full, and Vacated those at whose address another disk
@@ -67,14 +68,14 @@ func AskWaits(ctx context.Context, net *transport.Net, nodes []*clusterpb.Node) 
 		peers = append(peers, cluster.Peer(node))
 	}
 	var waits []Wait
-	for peer, response := range callAll(ctx, net, peers, kindWaits, nil) {
+	for peer, response := range callAll(ctx, net, peers, kindWaits, func(transport.Peer) transport.Message { return nil }) {
 		answer := &pb.Waits{}
 		if answer.UnmarshalVT(response) != nil {
 			continue
 		}
 		for _, wait := range answer.Waits {
 			waits = append(waits, Wait{
-				Node: peer.Node, Group: wait.Group, For: convert(wait.Missing, fromWire), Vacated: convert(wait.Vacated, fromWire),
+				Node: peer.Node, Group: wait.Group, Clean: answer.Clean, For: convert(wait.Missing, fromWire), Vacated: convert(wait.Vacated, fromWire),
 				Lost: convert(wait.Lost, func(id uint64) consensus.ReplicaID { return consensus.ReplicaID(id) }),
 			})
 		}
@@ -84,7 +85,9 @@ func AskWaits(ctx context.Context, net *transport.Net, nodes []*clusterpb.Node) 
 }
 
 // callAll returns the responses that come within answerTime.
-func callAll(ctx context.Context, net *transport.Net, peers []transport.Peer, kind transport.Kind, request transport.Message) map[transport.Peer][]byte {
+func callAll(
+	ctx context.Context, net *transport.Net, peers []transport.Peer, kind transport.Kind, request func(transport.Peer) transport.Message,
+) map[transport.Peer][]byte {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
 	var mu sync.Mutex
@@ -92,7 +95,7 @@ func callAll(ctx context.Context, net *transport.Net, peers []transport.Peer, ki
 	responses := map[transport.Peer][]byte{}
 	for _, peer := range peers {
 		calls.Go(func() {
-			if response, err := net.Call(ctx, peer, transport.Control, kind, request); err == nil {
+			if response, err := net.Call(ctx, peer, transport.Control, kind, request(peer)); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				responses[peer] = response

@@ -62,12 +62,15 @@ func newRig(t *testing.T, nodes uint32) *rig {
 		r.open(id, disk, true)
 	}
 	r.awaitWitnessed()
+	for id := uint32(2); id <= nodes; id++ {
+		r.awaitRecorded(id)
+	}
 	return r
 }
 
 func (r *rig) open(id uint32, disk *vfs.MemFS, newborn bool) *life {
 	r.t.Helper()
-	net := r.mesh.Restart(id, 1)
+	net := r.mesh.Restart(id, r.maps.Map().Node(id).Incarnation)
 	w, err := Open(Config{
 		FS: disk, Dir: "/", Folders: []string{folder}, Syncs: &Syncs{FS: disk}, Newborn: newborn, HasRun: !newborn,
 		Net: net, Maps: r.maps, Addresses: membership.NewAddresses(r.maps), Meta: meta.NewClient(net, r.maps),
@@ -103,18 +106,26 @@ func (r *rig) crash(id uint32) *vfs.MemFS {
 	return image
 }
 
-// stop is a clean stop whose ticket every other node takes.
-func (r *rig) stop(id uint32) *vfs.MemFS {
+// stop is a clean stop, with no replica on probation.
+func (r *rig) stop(id uint32) *vfs.MemFS { return r.stopAs(id, true) }
+
+func (r *rig) stopAs(id uint32, settled bool) *vfs.MemFS {
 	r.t.Helper()
 	l := r.lives[id]
 	l.cancel()
 	<-l.ended
-	r.await("all have taken the ticket", func() bool {
-		seal := l.Leave()
-		return len(seal.GetHolders()) == len(r.lives)-1 && l.Seal(seal) == nil
-	})
+	l.Leave()
+	must(r.t, l.RecordStop(settled))
 	r.mesh.Stop(id)
 	return l.image()
+}
+
+// awaitRecorded waits until these nodes have the subject's run on their disks.
+func (r *rig) awaitRecorded(ids ...uint32) {
+	r.t.Helper()
+	for _, id := range ids {
+		r.await("a witness has recorded the run", func() bool { return r.lives[subject].Recorded(voter(id).Peer()) })
+	}
 }
 
 // write makes a synced write on the subject, and waits until its watchers know.
@@ -176,7 +187,7 @@ func (r *rig) throughout(what string, condition func() bool) {
 
 func (r *rig) expectStanding(l *life, want Standing) {
 	r.t.Helper()
-	r.await("the hold ends", func() bool { return l.Standing() != Held })
+	r.await("the witnesses have answered", func() bool { return l.Standing() != Pending })
 	if got := l.Standing(); got != want {
 		r.t.Fatalf("the standing is %d, want %d", got, want)
 	}

@@ -15,35 +15,40 @@ import (
 
 const visitTimeout = 3 * time.Second
 
-// witness is a node that watches this one, did so earlier in this run, or holds its ticket, or is named by its last stop.
+// witness is a node that this run visits.
 type witness struct {
-	watches, ofStop bool
+	// These are the reasons: it watches this node, the last stop names it, the next may, it is a neighbour, or
+	// a replica on probation waits for its record.
+	watches, ofStop, ofNextStop, neighbour, wanted bool
 	// calling is set while a visit is under way, and failedAt when the last one brought no answer.
 	calling  bool
 	failedAt time.Time
 	answered bool
-	// vouches says that it has bound this disk's ticket to this run.
-	vouches bool
+	testimony
 	// kept is the mark that it last showed.
 	kept *pb.Mark
 }
 
 // chooseWitnesses adds the watchers by this map. Earlier ones stay, since a late answer counts too. It needs the lock.
 func (w *Witness) chooseWitnesses(m *cluster.Map) {
-	for _, holder := range w.ledger.Seal.GetHolders() {
-		w.witnessAt(fromWire(holder))
-	}
 	if m.NodesEpoch() == w.graphEpoch {
 		return
 	}
 	w.graphEpoch = m.NodesEpoch()
 	for peer, known := range w.witnesses {
-		if known.watches = false; w.standing != Held && (known.answered || w.gone(m, peer)) && w.cleared && !known.ofStop {
+		known.watches, known.ofNextStop = false, false
+		if (known.answered || w.gone(m, peer)) && w.cleared && !known.ofStop && !known.neighbour && !known.wanted && !known.calling {
 			delete(w.witnesses, peer)
 		}
 	}
 	for _, node := range membership.Watchers(m, w.self.Node) {
 		w.witnessAt(cluster.Peer(node)).watches = true
+	}
+	for _, peer := range w.candidates(m) {
+		w.witnessAt(peer).ofNextStop = true
+	}
+	for _, peer := range neighbours(m, w.self.Node) {
+		w.witnessAt(peer).neighbour = true
 	}
 }
 
@@ -82,13 +87,15 @@ func (w *Witness) visitAll() {
 	w.mu.Lock()
 	for peer, known := range w.witnesses {
 		follows := known.watches || known.ofStop && known.kept.GetRun() != w.run
-		news := follows && w.synced != nil && !sameMark(known.kept, w.synced)
-		needed := w.standing == Held || known.watches || known.ofStop && !w.clean || !m.Node(peer.Node).GetDown()
-		if known.calling || known.answered && !news || !needed || w.gone(m, peer) || time.Since(known.failedAt) < lookEvery/2 {
+		news := !known.current || follows && w.synced != nil && !sameMark(known.kept, w.synced)
+		// A mark may be old, and the root unable to change it.
+		vital := known.watches || known.ofStop && w.standing == Pending || known.neighbour && !w.mayStore()
+		needed := known.wanted || !w.gone(m, peer) && (vital || !m.Node(peer.Node).GetDown())
+		if known.calling || !news || !needed || time.Since(known.failedAt) < lookEvery/2 {
 			continue
 		}
 		known.calling = true
-		visits[peer] = &pb.Visit{Checked: known.kept, Redeem: w.ledger.Seal.GetTicket(), Run: w.run}
+		visits[peer] = w.visitTo(known)
 		if follows {
 			visits[peer].Mark = w.synced
 		}
@@ -105,19 +112,29 @@ func (w *Witness) visitAll() {
 	}
 }
 
+// visitTo asks to be recorded only in the place of a run that has been shown, and so weighed. It needs the lock.
+func (w *Witness) visitTo(known *witness) *pb.Visit {
+	return &pb.Visit{Checked: known.kept, Run: w.run, Record: known.answered, LastRun: known.lastRun}
+}
+
 // hear takes in the answer to a visit, which is nil if none came.
 func (w *Witness) hear(peer transport.Peer, visit *pb.Visit, memory *pb.Memory) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	known := w.witnessAt(peer)
-	known.calling = false
-	// One that shows the same again, and so has not taken the mark, is not asked again at once either.
-	if memory == nil || known.answered && sameMark(memory.Mark, visit.Checked) {
-		known.failedAt = time.Now()
+	if known.calling = false; memory == nil {
+		known.failedAt, known.wanted = time.Now(), false
 		return
 	}
+	before := known.testimony
 	if w.judge(peer, memory.Mark) {
-		known.answered, known.kept, known.vouches = true, memory.Mark, known.vouches || memory.TicketGood
+		w.takeTestimony(known, memory)
+		// One that shows the same again is not asked again at once.
+		if known.answered && sameMark(memory.Mark, visit.Checked) && known.testimony == before {
+			known.failedAt = time.Now()
+			return
+		}
+		known.answered, known.kept = true, memory.Mark
 	}
 	w.nudge()
 }
@@ -127,7 +144,7 @@ func (w *Witness) judge(peer transport.Peer, mark *pb.Mark) bool {
 	if !lacks(w.ledger, mark) {
 		return true
 	}
-	w.cleared = false
+	w.cleared, w.overtaken, w.standing = false, true, Unproven
 	w.ledger.Behind = fmt.Sprintf("this disk is older than the node's last: node %d has seen its counter at %d, and the disk has not", peer.Node, mark.Count)
 	return false
 }
@@ -141,24 +158,25 @@ func (w *Witness) handleVisit(from transport.Peer, request []byte, reply transpo
 		reply(nil, errs.New(errs.Invalid, "unreadable visit: %v", err))
 		return
 	}
-	reply(w.remember(from, visit), nil)
+	w.remember(from, visit, reply)()
 }
 
-func (w *Witness) remember(from transport.Peer, visit *pb.Visit) *pb.Memory {
+// remember returns what is to be sent once the lock is free.
+func (w *Witness) remember(from transport.Peer, visit *pb.Visit, reply transport.Reply) (send func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	entry := entryOf(w.ledger, from)
 	if entry == nil {
-		return &pb.Memory{}
+		return func() { reply(&pb.Memory{}, nil) }
 	}
 	if supersedes(visit, entry.Mark) {
-		if visit.Deposit != nil || entry.Mark.GetRun() != visit.Mark.Run {
+		if visit.Leaving || entry.Mark.GetRun() != visit.Mark.Run {
 			w.urgent = true
 			w.nudge()
 		}
 		entry.Mark, w.dirty = visit.Mark, true
 	}
-	return &pb.Memory{Mark: entry.Mark, TicketGood: w.serveTicket(from, visit)}
+	return w.receive(entry, visit, reply)
 }
 
 // AwaitFirstLook returns once the watchers have found nothing against the disk, or have had their time.

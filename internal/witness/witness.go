@@ -2,13 +2,14 @@
 //
 //   - A node keeps a counter, and its watchers keep the newest value that it has synced (ledger.go, visit.go).
 //     A disk that is behind one of them is Unfit, and becomes a new incarnation.
-//   - That is no proof, since the counter lags by a second. So a start puts the node's replicas on probation, and
-//     has its store checked (unproven.go), unless the witnesses of a clean stop vouch for the disk (ticket.go).
-//   - A replica on probation waits for the other voters, but for those that are excused (excuse.go), by an
-//     operator (operator.go) or after a clean stop (clean.go).
+//   - That is no proof, since the counter lags by a second. So a run promises nothing until it has been recorded by
+//     nodes that any later run will ask (runs.go), and every start puts the node's replicas on probation.
+//   - A clean stop names witnesses. If most of them know of no later run, the next start is proven (clean.go): its
+//     replicas need only a majority of their groups to say the same. Any other has its store checked (shards.go).
+//   - A replica on probation waits for the other voters, but for those that are excused (excuse.go, operator.go).
 //
-// It promises that a disk which has kept all that it synced is never found behind, and that a start is proven only
-// if no other from the same stop has voted or given a receipt, and none from an earlier image has reached half the holders.
+// It promises that a disk which has kept all that it synced is never found behind, and that no replica skips
+// probation if another run has voted for it since the disk's stop. model/runs.pml checks the second.
 package witness
 
 import (
@@ -34,7 +35,7 @@ const (
 	// saveEvery is the least time between two writes of the ledger, but for those of starts and stops.
 	saveEvery = time.Second
 	lookEvery = 200 * time.Millisecond
-	// stragglerTime is how long a start that has heard enough to go on waits for answers that could do better.
+	// stragglerTime is how long a start waits for answers that could do better than those it has.
 	stragglerTime = 3 * time.Second
 )
 
@@ -61,10 +62,10 @@ type Config struct {
 // Standing is what is known of this start.
 type Standing int
 
-// A start is Held until it becomes one of the others, and then stays so.
+// A start that is Proven may still become Unproven, on a late answer. One that is Unproven stays so.
 const (
-	// Held: the disk has a ticket that may still be good, so the node must neither vote nor take shards.
-	Held Standing = iota
+	// Pending: the disk is as a clean stop left it, and the witnesses of that stop may yet prove it the node's last.
+	Pending Standing = iota
 	// Proven: the disk has all that the node ever synced.
 	Proven
 	// Unproven: it may not.
@@ -89,23 +90,34 @@ type Witness struct {
 	synced *pb.Mark
 	// dirty says that the ledger has changed, and urgent that this should not wait for saveEvery.
 	dirty, urgent bool
-	// stamped says that the roles' folders are from the same stop as the ledger's seal.
-	stamped bool
+	// saved is the ledger as the disk has it, and unsavable says that the last save failed.
+	saved     *pb.Ledger
+	unsavable bool
+
+	// stop is the record that this start found, or nil. nextWitnesses are those that Leave has chosen.
+	stop          *pb.Stop
+	nextWitnesses []transport.Peer
+	// unbroken says that the ledger is new, or as a clean stop left it.
+	unbroken bool
+	// overtaken says that some node knows of a run which is not in this disk's past.
+	overtaken bool
+	// heard says that a witness has said something which the replicas on probation have yet to hear of.
+	heard bool
+	// confessed says that the root has been told to have the store checked.
+	confessed bool
 
 	witnesses map[transport.Peer]*witness
 	// graphEpoch is the NodesEpoch of the map by which the witnesses were last chosen.
 	graphEpoch uint64
 	// cleared says that enough watchers have been asked, and that none has found the disk behind.
 	cleared bool
-	// clean says that the disk is as a clean stop left it, and that most witnesses of that stop know of no later run.
-	clean bool
-	// freshEpoch is set once an unproven start has reached the root. No replica that was listed later can have been forgotten.
+	// freshEpoch is set once this run has reached the root. No replica that was listed later can have been forgotten.
 	freshEpoch uint64
 	// dismissed are gone for good by an operator's word. At the addresses of the vacated, blank disks ask for their names.
 	dismissed, vacated map[transport.Peer]bool
 	// unseated are lost replicas of the root that an operator has given up.
 	unseated map[consensus.ReplicaID]bool
-	tickets  map[uint32]*ticket
+	guests   map[uint32]*guest
 }
 
 // Open reads the ledger, and answers other nodes from then on. It fails with a membership.Unfit if the disk is
@@ -113,39 +125,31 @@ type Witness struct {
 func Open(config Config) (*Witness, error) {
 	w := &Witness{
 		Config: config, self: config.Net.Self(), run: rand.Uint64(), started: time.Now(), wake: make(chan struct{}, 1),
-		witnesses: map[transport.Peer]*witness{}, dismissed: map[transport.Peer]bool{}, tickets: map[uint32]*ticket{},
+		witnesses: map[transport.Peer]*witness{}, dismissed: map[transport.Peer]bool{}, guests: map[uint32]*guest{},
 		unseated: map[consensus.ReplicaID]bool{},
 	}
 	if err := w.load(); err != nil {
 		return nil, err
 	}
-	switch {
-	case w.ledger.Behind != "":
+	if w.saved = w.ledger.CloneVT(); w.ledger.Behind != "" {
 		return nil, membership.Unfit{Reason: w.ledger.Behind}
-	case w.Newborn:
-		w.standing, w.cleared = Proven, true
-	case w.ledger.Seal == nil:
-		w.standing = Unproven
-	default:
-		w.standing, w.stamped = Held, w.checkStamps()
 	}
 	if err := w.takeStop(); err != nil {
 		return nil, err
 	}
-	w.chooseWitnesses(w.Maps.Map())
-	// A later image than this may have left a ticket, which each of its holders must hear is void.
-	if !w.Newborn {
-		for _, peer := range w.holders(w.Maps.Map()) {
-			w.witnessAt(peer)
-		}
+	if w.Newborn {
+		w.standing, w.cleared, w.unbroken, w.stop = Proven, true, true, nil
+	} else if w.stop == nil {
+		w.standing = Unproven
 	}
+	w.chooseWitnesses(w.Maps.Map())
 	w.Net.Handle(kindVisit, w.handleVisit)
 	w.Net.Handle(kindExcuse, w.handleExcuse)
 	w.Net.Handle(kindWaits, w.handleWaits)
 	return w, nil
 }
 
-// Standing says how the node's replicas and its store must open.
+// Standing says what is known of this start so far.
 func (w *Witness) Standing() Standing {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -159,20 +163,26 @@ func (w *Witness) Count() uint64 {
 	return w.synced.GetCount()
 }
 
-// Run works until ctx ends, and then returns nil; or it returns a membership.Unfit. It releases the host and the
-// store, either of which may be nil, if they are held.
+// Run works until ctx ends, and then returns nil; or it returns a membership.Unfit. Unless the node is newborn,
+// the host and the store must be held, and are released here. Either may be nil.
 func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.Store) error {
 	w.mu.Lock()
 	w.host, w.store = host, shards
 	w.mu.Unlock()
+	if host != nil && !w.Newborn {
+		host.Consult(w)
+		host.Release(true)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return w.keepLedger(ctx) })
 	group.Go(func() error { w.confess(ctx); return nil })
+	group.Go(func() error { w.reachRoot(ctx); return nil })
 	group.Go(func() error { w.findVacated(ctx); return nil })
 	err := group.Wait()
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.stopping = true
+	w.mu.Unlock()
+	w.answerGuests()
 	return err
 }
 
@@ -194,6 +204,7 @@ func (w *Witness) keepLedger(ctx context.Context) error {
 			if w.save(raise) == nil && raise {
 				counted = syncs
 			}
+			w.answerGuests()
 		}
 		w.visitAll()
 		select {
@@ -210,34 +221,28 @@ func (w *Witness) conclude() error {
 	w.mu.Lock()
 	behind := w.ledger.Behind
 	w.chooseWitnesses(m)
-	wasHeld := w.standing == Held
-	if wasHeld && behind == "" {
-		w.weighTicket(m)
+	was := w.standing
+	w.weighStop(m)
+	if !w.cleared && behind == "" && (w.standing == Proven || w.heardEnough(m)) {
+		w.cleared, w.urgent, w.heard = true, true, true
 	}
-	if !w.cleared && behind == "" && w.standing != Held && (w.standing == Proven || w.heardEnough(m)) {
-		w.cleared, w.urgent = true, true
-	}
-	w.clean = behind == "" && w.stopConfirmed()
-	standing := w.standing
+	standing, heard, mayStore := w.standing, w.heard, w.mayStore()
+	w.heard = false
 	w.mu.Unlock()
-	switch {
-	case behind != "":
+	if behind != "" {
 		_ = w.save(false) // If it fails, the next start hears the same from the same watcher.
 		return membership.Unfit{Reason: behind}
-	case wasHeld && standing != Held:
-		w.release(standing)
 	}
-	return nil
-}
-
-func (w *Witness) release(standing Standing) {
-	w.Log.Info("the witnesses of the last stop have answered", "proven", standing == Proven, "after", time.Since(w.started))
-	if w.host != nil {
-		w.host.Release(standing == Unproven)
+	if standing != was {
+		w.Log.Info("the witnesses of the last stop have answered", "proven", standing == Proven, "after", time.Since(w.started))
 	}
-	if w.store != nil {
+	if w.host != nil && (heard || standing != was) {
+		w.host.Review()
+	}
+	if w.store != nil && mayStore {
 		w.store.Hold(false)
 	}
+	return nil
 }
 
 func (w *Witness) nudge() {

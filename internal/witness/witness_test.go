@@ -2,6 +2,8 @@ package witness
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -82,91 +84,165 @@ func TestACleanStopIsProvenByAMajorityAndOnlyOnce(t *testing.T) {
 	r := newRig(t, 8)
 	image := r.stop(subject)
 	for away := uint32(2); away <= 4; away++ {
-		r.crash(away)
+		r.mesh.Cut(away)
 	}
-	first := r.start(subject, image)
-	r.expectStanding(first, Proven)
-	r.await("it has told of its start", func() bool { return first.Count() > 0 })
+	r.expectStanding(r.start(subject, image), Proven)
 	r.crash(subject)
-	again := r.start(subject, image)
-	r.throughout("the same image is not proven again", func() bool { return again.Standing() != Proven })
+	// The next majority shares one witness with the first, which has been stopped and started since.
+	r.start(5, r.stop(5))
+	for away := uint32(2); away <= 4; away++ {
+		r.mesh.Heal(away)
+		r.mesh.Cut(away + 4)
+	}
+	r.expectStanding(r.start(subject, image), Unproven)
 }
 
-func TestAStartIsHeldForAsLongAsItsTicketMayBeGood(t *testing.T) {
+func TestAStartIsPendingForAsLongAsAMajorityMayConfirmIt(t *testing.T) {
 	r := newRig(t, 6)
 	image := r.stop(subject)
 	for away := uint32(2); away <= 4; away++ {
 		r.mesh.Cut(away)
 	}
-	held := r.start(subject, image)
-	r.throughout("it is held", func() bool { return held.Standing() == Held })
-	r.await("it says for whom", func() bool {
-		waits := AskWaits(t.Context(), r.mesh.Net(5), r.maps.Map().Nodes()[:1])
-		return len(waits) == 1 && waits[0].Node == subject && waits[0].Group == 0 && len(waits[0].For) == 3
-	})
-	held = r.start(subject, r.crash(subject))
-	if held.Standing() != Held {
-		t.Fatal("a crash ended the hold")
+	l := r.start(subject, image)
+	r.throughout("it is pending", func() bool { return l.Standing() == Pending })
+	// A stop on probation names the same witnesses again, though the two that answer could be made a majority.
+	r.change(2, func(node *clusterpb.Node) { node.Down, node.WrittenOff = true, true })
+	l = r.start(subject, r.stopAs(subject, false))
+	r.throughout("it is pending again", func() bool { return l.Standing() == Pending })
+	for away := uint32(2); away <= 4; away++ {
+		r.change(away, func(node *clusterpb.Node) { node.Incarnation++ })
 	}
-	r.change(2, func(node *clusterpb.Node) { node.Incarnation++ })
-	r.expectStanding(held, Unproven)
+	r.expectStanding(l, Unproven)
 }
 
-func TestAStartWhoseHoldersAreWrittenOffKeepsItsDiskAndWaitsForThem(t *testing.T) {
+func TestAStartWhoseWitnessesAreWrittenOffKeepsItsDiskAndIsProvenWhenTheyReturn(t *testing.T) {
 	r := newRig(t, 4)
 	image := r.stop(subject)
 	for away := uint32(2); away <= 3; away++ {
 		r.mesh.Cut(away)
 		r.change(away, func(node *clusterpb.Node) { node.Down, node.WrittenOff = true, true })
 	}
-	held := r.start(subject, image)
-	r.throughout("it is held", func() bool { return held.Standing() == Held })
+	l := r.start(subject, image)
+	r.throughout("it is pending", func() bool { return l.Standing() == Pending })
 	r.mesh.Heal(2)
-	r.expectStanding(held, Proven)
+	r.expectStanding(l, Proven)
 }
 
-func TestARunFromAnEarlierImageMakesTheTicketVoid(t *testing.T) {
-	r := newRig(t, 8)
-	running := r.lives[subject].image()
-	r.write()
-	sealed := r.stop(subject)
-	r.expectUnfit(r.start(subject, running))
-	for holder := uint32(2); holder <= 8; holder++ {
-		r.await("a holder has heard of that run", func() bool {
-			l := r.lives[holder]
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			return l.tickets[subject] == nil
-		})
+func TestARunFromAnEarlierImageThatReachedOneNodeSpoilsTheProofHoweverLateThatAnswers(t *testing.T) {
+	r := newRig(t, 12)
+	running, first := r.lives[subject].image(), r.lives[subject]
+	stopped := r.stop(subject)
+	// It is a neighbour, and has no mark that would make the image unfit.
+	knowing := uint32(2)
+	for ; knowing < 12 && slices.Contains(first.nextWitnesses, voter(knowing).Peer()); knowing++ {
 	}
+	if !slices.Contains(neighbours(r.maps.Map(), subject), voter(knowing).Peer()) {
+		t.Fatalf("every neighbour is among the witnesses %v", first.nextWitnesses)
+	}
+	r.isolate(knowing, r.mesh.Cut)
+	r.start(subject, running)
+	r.awaitRecorded(knowing)
 	r.crash(subject)
-	r.expectStanding(r.start(subject, sealed), Unproven)
+	r.isolate(knowing, r.mesh.Heal)
+	r.mesh.Cut(knowing)
+	l := r.start(subject, stopped)
+	r.expectStanding(l, Proven)
+	r.mesh.Heal(knowing)
+	r.await("the store is to be checked", func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.standing == Unproven && l.owesCheck(r.maps.Map())
+	})
 }
 
-func TestHoldersThatRestartedVouchForNothing(t *testing.T) {
+// isolate cuts or heals every node but the subject and one other.
+func (r *rig) isolate(other uint32, do func(uint32)) {
+	for id := range r.lives {
+		if id != subject && id != other {
+			do(id)
+		}
+	}
+}
+
+func TestARunTakesNoShardsUntilANeighbourHasSavedIt(t *testing.T) {
+	r := newRig(t, 4)
+	image := r.crash(subject)
+	r.isolate(subject, r.mesh.Cut)
+	l := r.start(subject, image)
+	mayStore := func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.mayStore()
+	}
+	r.throughout("it takes none", func() bool { return !mayStore() })
+	r.mesh.Heal(3)
+	r.await("it may", mayStore)
+	saved := &Witness{Config: Config{FS: r.crash(3), Dir: "/"}}
+	if must(t, saved.load()); entryOf(saved.ledger, l.self).Run != l.run {
+		t.Fatal("the neighbour's disk lacks the run")
+	}
+}
+
+func TestAProvenStartHasItsStoreCheckedIfTheRootKnowsOfACrashSinceItsStop(t *testing.T) {
+	r := newRig(t, 4)
+	l := r.start(subject, r.stop(subject))
+	r.expectStanding(l, Proven)
+	owes := func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.owesCheck(r.maps.Map())
+	}
+	if owes() {
+		t.Fatal("a proven start owes a check")
+	}
+	r.change(subject, func(node *clusterpb.Node) { node.Crashes++ })
+	if l = r.start(subject, r.stop(subject)); !owes() {
+		t.Fatal("a stop has washed the debt away")
+	}
+}
+
+func TestWitnessesThatCrashedSinceAStopConfirmNothing(t *testing.T) {
 	r := newRig(t, 4)
 	image := r.stop(subject)
-	for holder := uint32(2); holder <= 3; holder++ {
-		r.start(holder, r.crash(holder))
+	for witness := uint32(2); witness <= 3; witness++ {
+		r.start(witness, r.crash(witness))
 	}
 	r.expectStanding(r.start(subject, image), Unproven)
+	r.awaitRecorded(2, 3)
+	// They have now heard from it, but a stop on probation gains nothing by that.
+	r.expectStanding(r.start(subject, r.stopAs(subject, false)), Unproven)
+}
+
+func TestWithHalfOfTheOthersDeadACleanRestartIsProven(t *testing.T) {
+	for _, nodes := range []uint32{3, 7} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			r := newRig(t, nodes)
+			for dead := nodes/2 + 2; dead <= nodes; dead++ {
+				r.crash(dead)
+			}
+			r.expectStanding(r.start(subject, r.stop(subject)), Proven)
+		})
+	}
 }
 
 func TestAFolderFromAnotherStopSpoilsTheProof(t *testing.T) {
 	r := newRig(t, 4)
 	image := r.stop(subject)
-	must(t, membership.SaveRecord(image, folder, stampFile, &pb.Seal{Ticket: []byte("an earlier one")}))
+	must(t, membership.SaveRecord(image, folder, stopFile, &pb.Stop{Mark: &pb.Mark{Run: 1, Count: 1}}))
 	r.expectStanding(r.open(subject, image, false), Unproven)
 }
 
-func TestAnUnprovenStartThatHasNotReachedTheRootDoubtsEveryReplicaAndEarnsNoTicket(t *testing.T) {
+func TestAnUnprovenStartThatHasNotReachedTheRootLeavesItsDoubtsToTheNext(t *testing.T) {
 	r := newRig(t, 4)
-	l := r.start(subject, r.crash(subject))
+	r.start(subject, r.crash(subject))
 	r.awaitWitnessed()
-	l.cancel()
-	<-l.ended
-	if seal := l.Leave(); seal != nil || !l.Unsure(99, consensus.NewReplicaID(l.self, 1)) {
-		t.Fatalf("its seal is %v", seal)
+	l := r.start(subject, r.stop(subject))
+	r.expectStanding(l, Proven)
+	unsure := l.Unsure(99, consensus.NewReplicaID(l.self, 1))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if owes := l.owesCheck(r.maps.Map()); !owes || !unsure {
+		t.Fatalf("it owes a check: %v; it doubts a new replica: %v", owes, unsure)
 	}
 }
 

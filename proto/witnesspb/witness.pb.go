@@ -95,9 +95,7 @@ type Ledger struct {
 	// The last mark of each recent run, oldest first.
 	Runs []*Mark `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
 	// The highest count of any run that has been dropped from `runs`.
-	Floor uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
-	// There from a clean stop until the ticket is known to be void.
-	Seal          *Seal    `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`
+	Floor         uint64   `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	Watched       []*Entry `protobuf:"bytes,6,rep,name=watched,proto3" json:"watched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -161,13 +159,6 @@ func (x *Ledger) GetFloor() uint64 {
 	return 0
 }
 
-func (x *Ledger) GetSeal() *Seal {
-	if x != nil {
-		return x.Seal
-	}
-	return nil
-}
-
 func (x *Ledger) GetWatched() []*Entry {
 	if x != nil {
 		return x.Watched
@@ -176,9 +167,11 @@ func (x *Ledger) GetWatched() []*Entry {
 }
 
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Mark          *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Mark  *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The last run of the peer that has asked to be recorded.
+	Run           uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +218,13 @@ func (x *Entry) GetMark() *Mark {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *Entry) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
 }
 
 type Peer struct {
@@ -279,74 +279,24 @@ func (x *Peer) GetIncarnation() uint32 {
 	return 0
 }
 
-// Seal is what a clean stop leaves on the disk. The folder of each role gets a copy.
-type Seal struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Ticket []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// Those who took the ticket.
-	Holders       []*Peer `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Seal) Reset() {
-	*x = Seal{}
-	mi := &file_witnesspb_witness_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Seal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Seal) ProtoMessage() {}
-
-func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
-func (*Seal) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Seal) GetTicket() []byte {
-	if x != nil {
-		return x.Ticket
-	}
-	return nil
-}
-
-func (x *Seal) GetHolders() []*Peer {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
-}
-
-// Stop is there from a clean stop until the next start, whether or not anyone took a ticket. The folder of each role gets a copy.
+// Stop is there from a clean stop until the next start. The folder of each role gets a copy.
 type Stop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last value of the counter.
 	Mark *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	// Those whom every run from this disk tells of its start.
-	Witnesses     []*Peer `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Those of whom a majority must record a run from this disk, and know of no other, for it to be proven.
+	Witnesses []*Peer `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The store is to be checked even if the next start is proven.
+	Unchecked bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The map's count of the store's crashes. A higher one was reported by a run that this disk does not know.
+	Crashes       uint64 `protobuf:"varint,4,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_witnesspb_witness_proto_msgTypes[5]
+	mi := &file_witnesspb_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +308,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[5]
+	mi := &file_witnesspb_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +321,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{5}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stop) GetMark() *Mark {
@@ -388,6 +338,20 @@ func (x *Stop) GetWitnesses() []*Peer {
 	return nil
 }
 
+func (x *Stop) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
+}
+
+func (x *Stop) GetCrashes() uint64 {
+	if x != nil {
+		return x.Crashes
+	}
+	return 0
+}
+
 // Word is an operator's, on its way to the root's replicas.
 type Word struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -401,7 +365,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_witnesspb_witness_proto_msgTypes[6]
+	mi := &file_witnesspb_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +377,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[6]
+	mi := &file_witnesspb_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +390,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{6}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Word) GetPeer() *Peer {
@@ -449,19 +413,20 @@ type Visit struct {
 	// The mark to keep. It replaces one of another run only if that is `checked`.
 	Mark *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	// A mark that the witness has shown, and that the sender has found in its own past.
-	Checked *Mark `protobuf:"bytes,2,opt,name=checked,proto3" json:"checked,omitempty"`
-	// A ticket to hold, from a node that is stopping.
-	Deposit []byte `protobuf:"bytes,3,opt,name=deposit,proto3" json:"deposit,omitempty"`
-	// A ticket to redeem. The witness will vouch for it to no other run than `run`.
-	Redeem        []byte `protobuf:"bytes,4,opt,name=redeem,proto3" json:"redeem,omitempty"`
-	Run           uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
+	Checked *Mark  `protobuf:"bytes,2,opt,name=checked,proto3" json:"checked,omitempty"`
+	Run     uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
+	// The witness is to record `run`, if the last that it has is still `last_run`, which the sender has been shown.
+	Record  bool   `protobuf:"varint,6,opt,name=record,proto3" json:"record,omitempty"`
+	LastRun uint64 `protobuf:"fixed64,7,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	// The sender is stopping cleanly.
+	Leaving       bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	mi := &file_witnesspb_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +438,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	mi := &file_witnesspb_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +451,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{7}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Visit) GetMark() *Mark {
@@ -503,20 +468,6 @@ func (x *Visit) GetChecked() *Mark {
 	return nil
 }
 
-func (x *Visit) GetDeposit() []byte {
-	if x != nil {
-		return x.Deposit
-	}
-	return nil
-}
-
-func (x *Visit) GetRedeem() []byte {
-	if x != nil {
-		return x.Redeem
-	}
-	return nil
-}
-
 func (x *Visit) GetRun() uint64 {
 	if x != nil {
 		return x.Run
@@ -524,20 +475,46 @@ func (x *Visit) GetRun() uint64 {
 	return 0
 }
 
+func (x *Visit) GetRecord() bool {
+	if x != nil {
+		return x.Record
+	}
+	return false
+}
+
+func (x *Visit) GetLastRun() uint64 {
+	if x != nil {
+		return x.LastRun
+	}
+	return 0
+}
+
+func (x *Visit) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 // Memory answers a visit.
 type Memory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the witness now has of the sender, if anything.
-	Mark *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	// It holds the ticket that was deposited, or vouches for the one that was redeemed.
-	TicketGood    bool `protobuf:"varint,2,opt,name=ticket_good,json=ticketGood,proto3" json:"ticket_good,omitempty"`
+	Mark    *Mark  `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	LastRun uint64 `protobuf:"fixed64,3,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	// `last_run` is on the witness's disk; or it is not, and the disk has just refused it.
+	Saved     bool `protobuf:"varint,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	Unsavable bool `protobuf:"varint,5,opt,name=unsavable,proto3" json:"unsavable,omitempty"`
+	// The witness has not crashed since it heard from `last_run`, so it cannot have forgotten a later one that way.
+	Firsthand     bool `protobuf:"varint,6,opt,name=firsthand,proto3" json:"firsthand,omitempty"`
+	Leaving       bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Memory) Reset() {
 	*x = Memory{}
-	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	mi := &file_witnesspb_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +526,7 @@ func (x *Memory) String() string {
 func (*Memory) ProtoMessage() {}
 
 func (x *Memory) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	mi := &file_witnesspb_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +539,7 @@ func (x *Memory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memory.ProtoReflect.Descriptor instead.
 func (*Memory) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{8}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Memory) GetMark() *Mark {
@@ -572,24 +549,54 @@ func (x *Memory) GetMark() *Mark {
 	return nil
 }
 
-func (x *Memory) GetTicketGood() bool {
+func (x *Memory) GetLastRun() uint64 {
 	if x != nil {
-		return x.TicketGood
+		return x.LastRun
+	}
+	return 0
+}
+
+func (x *Memory) GetSaved() bool {
+	if x != nil {
+		return x.Saved
+	}
+	return false
+}
+
+func (x *Memory) GetUnsavable() bool {
+	if x != nil {
+		return x.Unsavable
+	}
+	return false
+}
+
+func (x *Memory) GetFirsthand() bool {
+	if x != nil {
+		return x.Firsthand
+	}
+	return false
+}
+
+func (x *Memory) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
 	}
 	return false
 }
 
 // Waits answers the question what a node is waiting for.
 type Waits struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Waits         []*Wait                `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Waits []*Wait                `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	// Its last stop was clean, and too few witnesses of that stop have answered to prove it.
+	Clean         bool `protobuf:"varint,2,opt,name=clean,proto3" json:"clean,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Waits) Reset() {
 	*x = Waits{}
-	mi := &file_witnesspb_witness_proto_msgTypes[9]
+	mi := &file_witnesspb_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +608,7 @@ func (x *Waits) String() string {
 func (*Waits) ProtoMessage() {}
 
 func (x *Waits) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[9]
+	mi := &file_witnesspb_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +621,7 @@ func (x *Waits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waits.ProtoReflect.Descriptor instead.
 func (*Waits) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{9}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Waits) GetWaits() []*Wait {
@@ -624,11 +631,17 @@ func (x *Waits) GetWaits() []*Wait {
 	return nil
 }
 
+func (x *Waits) GetClean() bool {
+	if x != nil {
+		return x.Clean
+	}
+	return false
+}
+
 type Wait struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if it is the whole node that waits.
-	Group   uint64  `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	Missing []*Peer `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Missing []*Peer                `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
 	// The replicas among them that have said that they are lost, or are shown so by the map.
 	Lost []uint64 `protobuf:"fixed64,3,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	// Those among them at whose address another disk asks for their name.
@@ -639,7 +652,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_witnesspb_witness_proto_msgTypes[10]
+	mi := &file_witnesspb_witness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +664,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[10]
+	mi := &file_witnesspb_witness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +677,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{10}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Wait) GetGroup() uint64 {
@@ -703,41 +716,45 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\x04Mark\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\xd2\x01\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\xaf\x01\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06behind\x18\x01 \x01(\tR\x06behind\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\x06R\alineage\x12'\n" +
 	"\x04runs\x18\x03 \x03(\v2\x13.varve.witness.MarkR\x04runs\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12'\n" +
-	"\x04seal\x18\x05 \x01(\v2\x13.varve.witness.SealR\x04seal\x12.\n" +
-	"\awatched\x18\x06 \x03(\v2\x14.varve.witness.EntryR\awatched\"Y\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12.\n" +
+	"\awatched\x18\x06 \x03(\v2\x14.varve.witness.EntryR\awatchedJ\x04\b\x05\x10\x06\"k\n" +
 	"\x05Entry\x12'\n" +
 	"\x04peer\x18\x01 \x01(\v2\x13.varve.witness.PeerR\x04peer\x12'\n" +
-	"\x04mark\x18\x02 \x01(\v2\x13.varve.witness.MarkR\x04mark\"<\n" +
+	"\x04mark\x18\x02 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\"<\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"M\n" +
-	"\x04Seal\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12-\n" +
-	"\aholders\x18\x02 \x03(\v2\x13.varve.witness.PeerR\aholders\"b\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\x9a\x01\n" +
 	"\x04Stop\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x121\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x13.varve.witness.PeerR\twitnesses\"I\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x13.varve.witness.PeerR\twitnesses\x12\x1c\n" +
+	"\tunchecked\x18\x03 \x01(\bR\tunchecked\x12\x18\n" +
+	"\acrashes\x18\x04 \x01(\x04R\acrashes\"I\n" +
 	"\x04Word\x12'\n" +
 	"\x04peer\x18\x01 \x01(\v2\x13.varve.witness.PeerR\x04peer\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\x06R\areplica\"\xa3\x01\n" +
+	"\areplica\x18\x02 \x01(\x06R\areplica\"\xca\x01\n" +
 	"\x05Visit\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12-\n" +
-	"\achecked\x18\x02 \x01(\v2\x13.varve.witness.MarkR\achecked\x12\x18\n" +
-	"\adeposit\x18\x03 \x01(\fR\adeposit\x12\x16\n" +
-	"\x06redeem\x18\x04 \x01(\fR\x06redeem\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"R\n" +
+	"\achecked\x18\x02 \x01(\v2\x13.varve.witness.MarkR\achecked\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x16\n" +
+	"\x06record\x18\x06 \x01(\bR\x06record\x12\x19\n" +
+	"\blast_run\x18\a \x01(\x06R\alastRun\x12\x18\n" +
+	"\aleaving\x18\b \x01(\bR\aleavingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xbe\x01\n" +
 	"\x06Memory\x12'\n" +
-	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x1f\n" +
-	"\vticket_good\x18\x02 \x01(\bR\n" +
-	"ticketGood\"2\n" +
+	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x19\n" +
+	"\blast_run\x18\x03 \x01(\x06R\alastRun\x12\x14\n" +
+	"\x05saved\x18\x04 \x01(\bR\x05saved\x12\x1c\n" +
+	"\tunsavable\x18\x05 \x01(\bR\tunsavable\x12\x1c\n" +
+	"\tfirsthand\x18\x06 \x01(\bR\tfirsthand\x12\x18\n" +
+	"\aleaving\x18\a \x01(\bR\aleavingJ\x04\b\x02\x10\x03\"H\n" +
 	"\x05Waits\x12)\n" +
-	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\"\x8e\x01\n" +
+	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\x12\x14\n" +
+	"\x05clean\x18\x02 \x01(\bR\x05clean\"\x8e\x01\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\amissing\x18\x02 \x03(\v2\x13.varve.witness.PeerR\amissing\x12\x12\n" +
@@ -756,41 +773,38 @@ func file_witnesspb_witness_proto_rawDescGZIP() []byte {
 	return file_witnesspb_witness_proto_rawDescData
 }
 
-var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_witnesspb_witness_proto_goTypes = []any{
 	(*Mark)(nil),   // 0: varve.witness.Mark
 	(*Ledger)(nil), // 1: varve.witness.Ledger
 	(*Entry)(nil),  // 2: varve.witness.Entry
 	(*Peer)(nil),   // 3: varve.witness.Peer
-	(*Seal)(nil),   // 4: varve.witness.Seal
-	(*Stop)(nil),   // 5: varve.witness.Stop
-	(*Word)(nil),   // 6: varve.witness.Word
-	(*Visit)(nil),  // 7: varve.witness.Visit
-	(*Memory)(nil), // 8: varve.witness.Memory
-	(*Waits)(nil),  // 9: varve.witness.Waits
-	(*Wait)(nil),   // 10: varve.witness.Wait
+	(*Stop)(nil),   // 4: varve.witness.Stop
+	(*Word)(nil),   // 5: varve.witness.Word
+	(*Visit)(nil),  // 6: varve.witness.Visit
+	(*Memory)(nil), // 7: varve.witness.Memory
+	(*Waits)(nil),  // 8: varve.witness.Waits
+	(*Wait)(nil),   // 9: varve.witness.Wait
 }
 var file_witnesspb_witness_proto_depIdxs = []int32{
 	0,  // 0: varve.witness.Ledger.runs:type_name -> varve.witness.Mark
-	4,  // 1: varve.witness.Ledger.seal:type_name -> varve.witness.Seal
-	2,  // 2: varve.witness.Ledger.watched:type_name -> varve.witness.Entry
-	3,  // 3: varve.witness.Entry.peer:type_name -> varve.witness.Peer
-	0,  // 4: varve.witness.Entry.mark:type_name -> varve.witness.Mark
-	3,  // 5: varve.witness.Seal.holders:type_name -> varve.witness.Peer
-	0,  // 6: varve.witness.Stop.mark:type_name -> varve.witness.Mark
-	3,  // 7: varve.witness.Stop.witnesses:type_name -> varve.witness.Peer
-	3,  // 8: varve.witness.Word.peer:type_name -> varve.witness.Peer
-	0,  // 9: varve.witness.Visit.mark:type_name -> varve.witness.Mark
-	0,  // 10: varve.witness.Visit.checked:type_name -> varve.witness.Mark
-	0,  // 11: varve.witness.Memory.mark:type_name -> varve.witness.Mark
-	10, // 12: varve.witness.Waits.waits:type_name -> varve.witness.Wait
-	3,  // 13: varve.witness.Wait.missing:type_name -> varve.witness.Peer
-	3,  // 14: varve.witness.Wait.vacated:type_name -> varve.witness.Peer
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 1: varve.witness.Ledger.watched:type_name -> varve.witness.Entry
+	3,  // 2: varve.witness.Entry.peer:type_name -> varve.witness.Peer
+	0,  // 3: varve.witness.Entry.mark:type_name -> varve.witness.Mark
+	0,  // 4: varve.witness.Stop.mark:type_name -> varve.witness.Mark
+	3,  // 5: varve.witness.Stop.witnesses:type_name -> varve.witness.Peer
+	3,  // 6: varve.witness.Word.peer:type_name -> varve.witness.Peer
+	0,  // 7: varve.witness.Visit.mark:type_name -> varve.witness.Mark
+	0,  // 8: varve.witness.Visit.checked:type_name -> varve.witness.Mark
+	0,  // 9: varve.witness.Memory.mark:type_name -> varve.witness.Mark
+	9,  // 10: varve.witness.Waits.waits:type_name -> varve.witness.Wait
+	3,  // 11: varve.witness.Wait.missing:type_name -> varve.witness.Peer
+	3,  // 12: varve.witness.Wait.vacated:type_name -> varve.witness.Peer
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_witnesspb_witness_proto_init() }
@@ -804,7 +818,7 @@ func file_witnesspb_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witnesspb_witness_proto_rawDesc), len(file_witnesspb_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

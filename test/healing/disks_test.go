@@ -14,7 +14,7 @@ import (
 )
 
 // The values of the metric varve_start_standing.
-const startHeld, startProven, startUnproven = 0, 1, 2
+const startPending, startProven, startUnproven = 0, 1, 2
 
 // diskScene is a cluster with one namespace, whose file "head" is overwritten by every commit.
 type diskScene struct {
@@ -138,9 +138,9 @@ func (s *diskScene) incarnation(status client.Status, name string) uint32 {
 
 func (s *diskScene) expectStanding(name string, want float64) {
 	s.t.Helper()
-	harness.Eventually(s.t, name+" to be released", func() error {
-		if got := s.NodeMetric(name, "varve_start_standing"); got == startHeld {
-			return fmt.Errorf("it is held")
+	harness.Eventually(s.t, name+" to have heard from its witnesses", func() error {
+		if got := s.NodeMetric(name, "varve_start_standing"); got == startPending {
+			return fmt.Errorf("its start is pending")
 		} else if got != want {
 			s.t.Fatalf("the standing of %s is %v, want %v", name, got, want)
 		}
@@ -266,6 +266,17 @@ func TestAWholeClusterComesBackAsItWasAfterAKillOrAStop(t *testing.T) {
 			t.Errorf("%s was taken for an old disk", node.Name)
 		}
 	}
+}
+
+func TestAClusterThatStoppedCleanlyGoesOnWithoutAVoterThatNeverReturns(t *testing.T) {
+	s := newDiskScene(t)
+	replicas := s.replicas()
+	root := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas
+	gone := replicas[slices.IndexFunc(replicas, func(name string) bool { return slices.Contains(root, name) })]
+	s.Stop(s.Names()...)
+	s.Restart(s.Names(gone)...)
+	s.expectServing()
+	s.awaitStatus("to have a root again", func(status client.Status) bool { return status.RootLeader != "" })
 }
 
 func TestWithAVoterAwayACleanRestartGoesOnAndACrashWaitsUntilItIsRemoved(t *testing.T) {
