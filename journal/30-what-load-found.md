@@ -13,8 +13,8 @@ Two failed, and both were the system's fault.
 the same moment. The map is now guarded. Ten of the tests were then run against binaries built with the race detector, which found nothing more.
 
 **A node ended with "lock held by current process".** A table was cut short, the tables failed, and the node closed them in order to set them aside. Something was still waiting inside Pebble after
-15 seconds, so they stayed locked, and the node's next life could not open the folder. We think that it waited for a flush, which failed tables refuse, but have not shown that. We did not try to wake
-every kind of waiter. Tables that cannot be closed are now fenced off from their folder and give up its lock, as the end of a process would have it. What they hold of memory stays until the process ends.
+15 seconds, so they stayed locked, and the node's next life could not open the folder. We guessed that it waited for a flush, which failed tables refuse. That can happen, but the likelier cause
+is a large entry that went on reading the cut table, at 100 ms a read (entry 33). Tables that cannot be closed are now fenced off from their folder and give up its lock, as the end of a process would have it. What they hold of memory stays until the process ends.
 The fence has a unit test. The failure came in one run and not in four more after the fix, so those runs do not show that the fence was reached.
 
 Two more came from elsewhere. A unit test failed once because a replica that had stopped for good kept its entries in the shared log, which was then full for every other group; such entries no longer count
