@@ -42,3 +42,5 @@ tell its idle followers to elect another, so the verdict does.
 
 A group whose leader's reads hang may stall for the minute. A disk that takes just under a minute for every call is never given up. Each return of a hung store costs a check of its shards.
 A node that is stopped while a snapshot waits for room on a full disk still waits for that room.
+A replica that stops on a damaged table may be reported lost just before the tables are set aside. Its successor on the same node is then forgotten with the rest, as in entry 28, and the node is
+passed over for ten times `--down-after`. That costs only time: the test of three nodes takes 16.5 s when it happens, and about 2 s when not.
