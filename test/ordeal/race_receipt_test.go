@@ -173,12 +173,16 @@ func (w *writers) forget(folder string) {
 	maps.DeleteFunc(w.files, func(path string, _ []byte) bool { return strings.HasPrefix(path, folder) })
 }
 
-// wantWholeAtOnce follows an acknowledgement that came after the news, and gives repair no time.
+// wantWholeAtOnce follows an acknowledgement that came after the news, and gives repair no time:
+// it reads all the rows before it asks any store, so that no row can be mended while a store answers.
 func (w *writers) wantWholeAtOnce(folder string) {
 	w.t.Helper()
-	for i := range packsPerWriter {
+	var packs [packsPerWriter]*blockpb.Pack
+	for i := range packs {
+		packs[i] = w.packNow(fmt.Sprint(folder, i))
+	}
+	for i, pack := range packs {
 		path := fmt.Sprint(folder, i)
-		pack := w.packNow(path)
 		for _, shard := range pack.Shards {
 			if shard.Node == w.disk.Node && shard.Incarnation == w.disk.Incarnation {
 				w.t.Errorf("%s was published with a shard on the lost disk of %s: %v", path, w.victim, pack)
