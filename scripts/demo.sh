@@ -31,10 +31,11 @@ varve() {
 }
 
 # start_cluster tries other ports if some are taken, which varve dev reports with exit status 2.
+# They lie above Varve's defaults and below 10000, where those that test/harness lends begin.
 start_cluster() {
 	local status
 	for _ in {1..10}; do
-		"$binary" dev --nodes "$nodes" --dir cluster --port $((10000 + RANDOM % 300 * 20)) -- --reserve-bytes 64MiB >dev.log 2>&1 &
+		"$binary" dev --nodes "$nodes" --dir cluster --port $((9500 + RANDOM % 25 * 20)) -- --reserve-bytes 64MiB >dev.log 2>&1 &
 		dev_pid=$!
 		while kill -0 "$dev_pid" 2>/dev/null; do
 			[[ -e $VARVE_CONFIG ]] && return

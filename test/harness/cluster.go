@@ -45,7 +45,7 @@ type Node struct {
 	Dir     string   `json:"dir"`
 	Metrics string   `json:"metrics"`
 	Command []string `json:"command"`
-	// Endpoint is its URL, such as "http://127.0.0.1:16385".
+	// Endpoint is its URL, such as "http://127.0.0.1:10001".
 	Endpoint string `json:"-"`
 }
 

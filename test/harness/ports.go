@@ -7,8 +7,9 @@ import (
 	"testing"
 )
 
-// Ports are lent in ranges that lie above Varve's defaults, and below those that the kernel gives to sockets
-// which ask for none, even where those begin at 16384. So the port of a killed node stays free until the node returns.
+// Ports are lent in ranges that lie above Varve's defaults and those of scripts/demo.sh (9500 to 9999), and below those
+// that the kernel gives to sockets which ask for none, even where those begin at 16384. So the port of a killed node
+// stays free until the node returns.
 const (
 	firstPort     = 10000
 	portsPerRange = 64
