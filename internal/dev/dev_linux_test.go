@@ -44,7 +44,7 @@ func portFree(port int) bool {
 // freePorts finds a run below the ports that the kernel hands out.
 func freePorts() int {
 	for {
-		first, free := 20000+nodeCount*rand.IntN(1500), 0
+		first, free := 5000+nodeCount*rand.IntN(2000/nodeCount), 0
 		for free < nodeCount && portFree(first+free) {
 			free++
 		}

@@ -30,9 +30,16 @@ func spawn(log string, command []string) (*process, error) {
 	return &process{child.Process}, nil
 }
 
-func (p *process) alive() bool { return p.Signal(syscall.Signal(0)) == nil && !p.threadsAre("Z") }
+// alive holds until the last thread has let go of the process's files. It goes by the kernel's count of threads,
+// since a listing of them can end early while they exit.
+func (p *process) alive() bool {
+	status := fmt.Sprintf("/proc/%d/status", p.Pid)
+	state, _ := statusField(status, "State")
+	threads, _ := statusField(status, "Threads")
+	return p.Signal(syscall.Signal(0)) == nil && (state != "Z" || threads != "1")
+}
 
-// threadsAre reports whether every thread is in a state of /proc: T is stopped, Z has ended.
+// threadsAre reports whether every thread is in a state of /proc, such as T for stopped.
 func (p *process) threadsAre(state string) bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.Pid))
 	for _, thread := range threads {
