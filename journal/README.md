@@ -32,5 +32,6 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [28](28-digests-and-damage.md) Digests, and damaged logs and tables
 - [29](29-timing-a-repair.md) Timing a repair on separate machines
 - [30](30-what-load-found.md) What real load found that light load did not
+- [31](31-recorded-runs.md) Recorded runs: one rule in the place of the ticket
 - [32](32-a-floor-that-was-loosened.md) A floor that was loosened, and put back
 - [33](33-stuck-tables-and-hung-disks.md) Tables that would not close, and disks that hang

@@ -49,6 +49,16 @@ func newOutage(t *testing.T, zones string) *outage {
 			return !strings.Contains(metrics, "\nvarve_disk_counter_witnessed 0\n")
 		})
 	}
+	for _, name := range o.voters {
+		replicas := 1
+		if slices.Contains(root, o.nodes[name]) {
+			replicas++
+		}
+		o.await("a voter has made its replica", func() bool {
+			_, metrics := o.request("GET", o.nodes[name], "/metrics")
+			return strings.Contains(metrics, fmt.Sprintf("\nvarve_replicas %d\n", replicas))
+		})
+	}
 	return o
 }
 

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,12 +51,13 @@ func (w *Witness) save(raise bool) error {
 		advance(w.ledger, w.run)
 	}
 	saved := w.ledger.CloneVT()
-	w.dirty, w.urgent = false, false
+	w.dirty, w.urgent, w.savingSince = false, false, time.Now()
 	w.mu.Unlock()
 	// Each attempt writes a whole new file, so one that follows a failed sync can be believed.
 	err := membership.SaveRecord(w.FS, w.Dir, ledgerFile, saved)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.savingSince = time.Time{}
 	if w.unsavable = err != nil; w.unsavable {
 		w.Log.Debug("cannot save the ledger", "error", err)
 		w.dirty = true

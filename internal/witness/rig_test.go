@@ -30,6 +30,8 @@ type rig struct {
 	mesh  *transporttest.Mesh
 	maps  *cluster.Cache
 	lives map[uint32]*life
+	// wrap, if set, comes between the nodes that are started and their disks.
+	wrap func(vfs.FS) vfs.FS
 }
 
 type life struct {
@@ -71,8 +73,12 @@ func newRig(t *testing.T, nodes uint32) *rig {
 func (r *rig) open(id uint32, disk *vfs.MemFS, newborn bool) *life {
 	r.t.Helper()
 	net := r.mesh.Restart(id, r.maps.Map().Node(id).Incarnation)
+	var files vfs.FS = disk
+	if r.wrap != nil {
+		files = r.wrap(disk)
+	}
 	w, err := Open(Config{
-		FS: disk, Dir: "/", Folders: []string{folder}, Syncs: &Syncs{FS: disk}, Newborn: newborn, HasRun: !newborn,
+		FS: files, Dir: "/", Folders: []string{folder}, Syncs: &Syncs{FS: disk}, Newborn: newborn, HasRun: !newborn,
 		Net: net, Maps: r.maps, Addresses: membership.NewAddresses(r.maps), Meta: meta.NewClient(net, r.maps),
 		Log: slog.New(slog.DiscardHandler),
 	})

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/consensus"
 	"github.com/tidewater-imaging/varve/internal/transport"
@@ -24,7 +25,7 @@ type testimony struct {
 	// firsthand says that it had not crashed since it heard from the run that it showed.
 	firsthand bool
 	// saved says that its disk has had this run, and recorded that it has at least tried. Its groups cannot wait for
-	// a disk that has failed; such a node stops cleanly only if it can save, and else is on probation itself.
+	// a disk that has failed or hangs; such a node stops cleanly only if it can save, and else is on probation itself.
 	saved, recorded bool
 	// current says that it has this run on its disk, and is not known to have restarted since.
 	current bool
@@ -108,9 +109,9 @@ func (w *Witness) receive(entry *pb.Entry, visit *pb.Visit, reply transport.Repl
 		g.run = visit.Run
 	}
 	answer := func() func() {
-		saved := w.isSaved(entry)
+		saved, hung := w.isSaved(entry), !w.savingSince.IsZero() && time.Since(w.savingSince) > visitTimeout
 		memory := &pb.Memory{
-			Mark: entry.Mark, LastRun: entry.Run, Saved: saved, Unsavable: !saved && w.unsavable,
+			Mark: entry.Mark, LastRun: entry.Run, Saved: saved, Unsavable: !saved && (w.unsavable || hung),
 			Firsthand: w.unbroken || g.run != 0 && g.run == entry.Run, Leaving: w.stopping,
 		}
 		return func() { reply(memory, nil) }

@@ -93,6 +93,8 @@ type Witness struct {
 	// saved is the ledger as the disk has it, and unsavable says that the last save failed.
 	saved     *pb.Ledger
 	unsavable bool
+	// savingSince is set while a save is under way.
+	savingSince time.Time
 
 	// stop is the record that this start found, or nil. nextWitnesses are those that Leave has chosen.
 	stop          *pb.Stop

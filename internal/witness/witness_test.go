@@ -183,6 +183,37 @@ func TestARunTakesNoShardsUntilANeighbourHasSavedIt(t *testing.T) {
 	}
 }
 
+// stuckFS makes no file until it is let go, and then fails to.
+type stuckFS struct {
+	vfs.FS
+	letGo chan struct{}
+}
+
+func (s stuckFS) Create(string, vfs.DiskWriteCategory) (vfs.File, error) {
+	<-s.letGo
+	return nil, errors.New("the disk has failed")
+}
+
+func TestAWitnessWhoseDiskFailsOrHangsHoldsUpNoGroupAndProvesNothing(t *testing.T) {
+	for name, hangs := range map[string]bool{"fails": false, "hangs": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 3)
+			image, disk := r.stop(subject), stuckFS{letGo: make(chan struct{})}
+			r.wrap = func(files vfs.FS) vfs.FS { disk.FS = files; return disk }
+			r.start(2, r.stop(2))
+			if r.wrap = nil; hangs {
+				defer close(disk.letGo)
+			} else {
+				close(disk.letGo)
+			}
+			l := r.start(subject, image)
+			if r.awaitRecorded(2, 3); l.Proven() {
+				t.Fatal("a run that one of two witnesses could forget is proven")
+			}
+		})
+	}
+}
+
 func TestAProvenStartHasItsStoreCheckedIfTheRootKnowsOfACrashSinceItsStop(t *testing.T) {
 	r := newRig(t, 4)
 	l := r.start(subject, r.stop(subject))

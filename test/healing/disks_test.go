@@ -273,6 +273,9 @@ func TestAClusterThatStoppedCleanlyGoesOnWithoutAVoterThatNeverReturns(t *testin
 	replicas := s.replicas()
 	root := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas
 	gone := replicas[slices.IndexFunc(replicas, func(name string) bool { return slices.Contains(root, name) })]
+	for _, name := range replicas {
+		s.commitWitnessed(name)
+	}
 	s.Stop(s.Names()...)
 	s.Restart(s.Names(gone)...)
 	s.expectServing()

@@ -1,0 +1,62 @@
+# 31. Recorded runs: one rule in the place of the ticket
+
+Entry 23 left four gaps. Two could give a wrong answer, and tests now show both on the code of that time: after commit 5, the namespace said that its head was 3.
+
+- A run voted before most witnesses of its stop had saved its start. An image of that stop then still counted as clean.
+- A run from an older image reached only its own group. The newer disk, put back, still had a good ticket.
+
+Two needed an operator after a clean stop of the whole cluster: a wiped disk among three nodes, and a voter that never returned.
+
+## The choice
+
+All four come from a run that promises something before anyone who will be asked knows of it. The first two options were considered only on paper.
+
+| option | why not |
+| --- | --- |
+| Hold every run until a majority of a fixed panel has saved it | A restart after a crash would wait for nodes that its groups do not need: three of seven down would stop it. And an old image knows an old panel, so the panel would need a protocol for changing it. |
+| Only the group records the run | A group of three needs both others to record and then one to ask, or the reverse. A voter that never returns is still waited for. |
+| The group records a run that goes through probation, the stop's witnesses one that skips it, and a start that would skip it asks both | Built. |
+
+Probation already needs every other voter, or a majority without the replica, so to have those nodes save the run costs one sync and no other node. A proven start asks
+voters that make a majority with it, which Raft needs anyway. The two sets always meet. So every start now goes on probation, and the proof only shortens it.
+
+Shards have no group. A store takes none until one of the seven members that joined just before it has saved its run, or the root has its report of a crash. Maps of all ages
+agree on those members, and a start asks them all. One answer that shows a strange run, however late, has the store checked. We considered having every start checked,
+but `ok-to-stop` would then wait for the roll call after each step of a rolling restart.
+
+## What became of the ticket
+
+It is gone, and so is the start that was held for it. The record of a stop does its work, also when the witnesses have stopped too.
+
+The ticket lived in memory, so no old disk of a holder could bring it back. Most of that is kept: a witness counts only if it has not crashed since it last heard from the node, and
+an image that was taken while it ran is a crash. What is given up is a witness that is put back to an image of its own *clean stop*. That cannot be kept if groups are to go on without a voter that never returns,
+since a stop of the whole cluster leaves nothing but disks. To do harm it takes the node's own disk put back, the witness's too, every other witness that recorded the run silent
+until a majority has answered, a fellow voter that never heard of the run, and the one with the commits away.
+
+## Three nodes
+
+One witness of two is enough to do without a voter that is *lost*: any run that voted was recorded by the one that is left.
+
+It is not enough for one that is *silent*. If it were, B could go on with C, unknown to A. B's stopped image, started beside A while C is cut off, would then see just what it sees after
+a clean stop that C did not survive. `runs.pml` finds the loss with `NO_MAJORITY`. So two of three wait for the third, and `status` says why.
+
+The same argument leaves one wiped disk. With B away, A may stop and start again on C's word alone, as it always could. If three nodes are stopped one after another, that is how the second
+stops, and if the last is then wiped nobody can say that the two did not go on. We tried to treat a node that had just said goodbye as a witness still. An older test, which stops
+two of three and starts one of them again, then waited for ever, and we took that back.
+
+## What was wrong
+
+The model found two mistakes, both in a stop that comes while replicas are still on probation. Such a stop should not cost the proof, or a cluster that is started by halves and stopped again would count as crashed.
+
+- We let it name new witnesses once half of the old had confirmed. But the other half could then excuse a lost voter for the old image. It takes a majority.
+- A witness that had crashed, and so did not count, had heard from the node by then, and counted the next time. Such a stop is no longer clean.
+
+Two of our own tests asked for too much at first. They put the right disk back after an old image had left its counter with a watcher, and expected a keeper that had crashed
+to go on without a voter that was found unfit. Both are waits that entry 23 describes.
+
+## What is left
+
+- A proven start makes a replica that it had not made before its stop on full probation, since another run may have made it with no record. If another founder is dead by then, the group waits.
+- A voter whose disk fails or hangs cannot save a run, and its groups go on without that. It may later forget the run, but only by a crash, which puts it on probation itself.
+- A store's run may be known to one neighbour only, while the root is down. If that disk is lost too, a newer disk that is put back is not checked until the slow roll call of all stores.
+- The model has one group, no changes of members and no shards. Those rest on argument and on tests.
