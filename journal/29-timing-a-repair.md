@@ -38,3 +38,22 @@ Eleven such machines hold `publish.json` at load 0.06 and not at 0.1; forty-seve
 
 So 48 machines repair 3.0 and 2.3 times as fast, or 2.4 and 1.8 times if the fixed wait is counted, and p99 is at most 1.74 times its calm value. Each row is one run. No answer was wrong in any run on this page.
 It is not four times, since a set of nodes has at most 16 spares (entry 25), and the busiest of them sets the time.
+
+## One core again, and why we stopped
+
+We went back to twelve one-core machines with a mind to make repair yield. First the old setting, then half the load, with one machine cut off; data 0.4, one run each:
+
+| run | load | calm p99 | p99 in repair |
+| --- | --- | --- | --- |
+| as built | 0.015 | 305 ms | 14,483 ms; the eleven jobs never worked off their backlog |
+| as built | 0.008 | 184 ms | 1,851 ms |
+| four threads for Go, and a budget to match | 0.008 | 213 ms | 457 ms |
+
+No answer was wrong, and no repair had ended when its run did, 60 to 120 s after the write-off. **These machines carry no load at all within 50 ms, even when calm**, so there is no "half of what they carry" to measure at.
+Three of them were three times slower than the fastest, and two lost a tenth to a fifth of their time to their hosts. On one of those, 7% of the processor was idle before the loss, and during
+repair the functions of repair came to under a tenth of the profile. So a repair that yields would not help, and we did not build one.
+
+What fills them does not follow the load. At 80 commits a second over 200 namespaces, each machine sent about 4,500 TCP segments (its tunnel's included) and made 280 flushes a second: some 40 flushes for each commit.
+We take it that a commit that comes alone pays alone for its lease's opening and ending, its expiry, its re-coding, and every store's questions about all of these, but have not counted them by kind. Letting a link's writer yield before
+it takes its batch, with 128 namespaces asked at once, saved 13% of the segments and no processor time, and was not kept. This needs a change of design, and belongs to the work on speed.
+**The bound on p99 is met on machines of two cores, and missed on machines of one.**
