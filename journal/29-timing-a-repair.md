@@ -49,7 +49,7 @@ We went back to twelve one-core machines with a mind to make repair yield. First
 | as built | 0.008 | 184 ms | 1,851 ms |
 | four threads for Go, and a budget to match | 0.008 | 213 ms | 457 ms |
 
-No answer was wrong, and no repair had ended when its run did, 60 to 120 s after the write-off. **These machines carry no load at all within 50 ms, even when calm**, so there is no "half of what they carry" to measure at.
+No answer was wrong, and no repair had ended when its run did, 60 to 120 s after the write-off. **Even when calm, these machines held neither load**, and 0.008 is six jobs, so we found no "half of what they carry" to measure at.
 Three of them were three times slower than the fastest, and two lost a tenth to a fifth of their time to their hosts. On one of those, 7% of the processor was idle before the loss, and during
 repair the functions of repair came to under a tenth of the profile. So a repair that yields would not help, and we did not build one.
 
