@@ -58,7 +58,7 @@ type worker struct {
 
 	mu                        sync.Mutex
 	closed                    bool
-	waiting                   []*batch // by rank, and then oldest first
+	waiting                   []*batch // as goesBefore has it, and then oldest first
 	waitingBytes              int
 	runningJobs, runningBytes int
 	budget, moveBudget        allowance
@@ -103,7 +103,7 @@ func (w *worker) take(_ transport.Peer, request []byte, reply transport.Reply) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	at := len(w.waiting)
-	for at > 0 && w.waiting[at-1].Rank > b.Rank {
+	for at > 0 && b.goesBefore(w.waiting[at-1]) {
 		at--
 	}
 	w.waiting, w.waitingBytes = slices.Insert(w.waiting, at, b), w.waitingBytes+b.bytes
@@ -113,6 +113,12 @@ func (w *worker) take(_ transport.Peer, request []byte, reply transport.Reply) {
 		w.waiting = slices.Delete(w.waiting, last, last+1)
 	}
 	w.rouse()
+}
+
+// goesBefore lets a lone job pass the pages of its rank. They come back for as long as a backlog lasts, and behind them
+// it would miss every turn.
+func (b *batch) goesBefore(other *batch) bool {
+	return b.Rank < other.Rank || b.Rank == other.Rank && len(b.Jobs) == 1 && len(other.Jobs) > 1
 }
 
 func malformed(job *repairpb.Job) bool {

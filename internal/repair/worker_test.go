@@ -95,6 +95,21 @@ func TestAWorkerSpendsItsBudgetOnTheLowestRankWheneverItCame(t *testing.T) {
 	}
 }
 
+func TestALoneJobPassesTheBacklogOfItsRankButNoneThatIsMoreUrgent(t *testing.T) {
+	d := newDesk(t)
+	w := d.idleWorker()
+	for _, b := range []*repairpb.Batch{d.batch(2, 5), d.batch(1, 4), d.batch(2, 3), d.batch(2, 1)} {
+		d.hand(w, b)
+	}
+	var jobs []int
+	for _, b := range w.waiting {
+		jobs = append(jobs, len(b.Jobs))
+	}
+	if want := []int{4, 1, 5, 3}; !slices.Equal(jobs, want) {
+		t.Errorf("batches of %v jobs wait, want %v", jobs, want)
+	}
+}
+
 func TestPacksWithNoMarginHaveRoomWhenAllElseIsTaken(t *testing.T) {
 	d := newDesk(t)
 	w := d.idleWorker()
