@@ -31,6 +31,7 @@ type poll struct {
 	sums            map[uint64][]byte // by voter
 	pending, silent int
 	lacking         int // will never have a digest
+	hashing         int
 }
 
 // ask calls the voters that have not given a digest yet.
@@ -55,8 +56,11 @@ func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
 		})
 	}
 	calls.Wait()
-	p.pending, p.silent, p.lacking = 0, 0, 0
+	p.pending, p.silent, p.lacking, p.hashing = 0, 0, 0, 0
 	for i, voter := range mine.voters {
+		if answers[i].GetHashing() {
+			p.hashing++
+		}
 		switch answer := answers[i]; {
 		case p.sums[voter] != nil:
 		case answer == nil:
@@ -110,7 +114,9 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 	ctx, cancel := context.WithTimeout(ctx, max(h.config.CompareEvery, leastCompareWait))
 	defer cancel()
 	for pause := h.config.Tick; r.stopped() == nil; pause = min(2*pause, maxComparePause) {
-		r.ask(ctx, mine, p)
+		if r.ask(ctx, mine, p); p.pending == 0 {
+			r.digests.awaited.CompareAndSwap(mine.index, 0)
+		}
 		if !differs && p.count(mine.sum) < len(p.sums) {
 			differs = true
 			h.integrity.mismatches.Add(1)
@@ -122,6 +128,7 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 			h.integrity.agreements.Add(1)
 			r.setDisputed(false)
 			r.digests.compared.Store(mine.index)
+			r.awaitSlower(ctx, mine, p)
 			return
 		case right != nil:
 			unlock := h.lock(r.group)
@@ -137,6 +144,18 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 		if p.pending+p.silent == 0 || !sleep(ctx, pause) {
 			return
 		}
+	}
+}
+
+// awaitSlower holds a leader's next checkpoint back while a voter hashes. Otherwise one that takes longer than a
+// period would begin again each time, and never be compared.
+func (r *replica) awaitSlower(ctx context.Context, mine digest, p *poll) {
+	h := r.host
+	if status, _ := h.Status(r.group); status.Leader != r.id {
+		return
+	}
+	for pause := h.config.Tick; p.hashing > 0 && sleep(ctx, pause); pause = min(2*pause, maxComparePause) {
+		r.ask(ctx, mine, p)
 	}
 }
 
@@ -198,10 +217,10 @@ func (h *Host) checkpointLoop() {
 func (r *replica) needsCheckpoint() bool {
 	h := r.host
 	status, _ := h.Status(r.group)
-	last, hashing := r.digests.latest()
-	if status.Leader != r.id || hashing {
+	if status.Leader != r.id || r.digests.awaited.Load() != 0 {
 		return false
 	}
+	last, _ := r.digests.latest()
 	if last.index != status.Applied || status.Disputed || time.Since(last.madeAt)+h.config.CompareEvery >= h.config.ScrubEvery {
 		return true
 	}

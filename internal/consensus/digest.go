@@ -37,6 +37,9 @@ type digests struct {
 	// compared is the last checkpoint at which a majority agreed, or every voter that answers had had its say.
 	compared atomic.Uint64
 
+	// awaited is a checkpoint for which some voter, this one or another, may still be hashing, or 0.
+	awaited atomic.Uint64
+
 	mu      sync.Mutex
 	recent  []digest // oldest first
 	hashing uint64   // the checkpoint that is being hashed, or 0
@@ -76,8 +79,10 @@ func (r *replica) checkpoint(applied *consensuspb.Applied) {
 	rows := h.db.View(r.group)
 	ctx, cancel := context.WithCancel(h.ctx)
 	d.hashing, d.cancel = applied.Index, cancel
+	d.awaited.Store(applied.Index)
 	go func() {
 		defer cancel()
+		defer d.awaited.CompareAndSwap(applied.Index, 0)
 		sum, err := h.hash(ctx, rows, applied)
 		rows.Close()
 		<-h.integrity.hashes
@@ -153,7 +158,8 @@ func (r *replica) digestAt(index uint64) *consensuspb.Digest {
 			return &consensuspb.Digest{Sum: made.sum}
 		}
 	}
-	return &consensuspb.Digest{Pending: (behind || d.hashing == index) && r.stopped() == nil}
+	running := r.stopped() == nil
+	return &consensuspb.Digest{Pending: (behind || d.hashing == index) && running, Hashing: d.hashing != 0 && running}
 }
 
 // mayBeSource refuses to copy rows that may be wrong: the copy would side with them at the next checkpoint.

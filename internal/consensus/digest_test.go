@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +61,32 @@ func TestReplicasAgreeUnderLoadAndAcrossCrashesAndSnapshots(t *testing.T) {
 		if s := c.host(n).Soundness(); s.Mismatches+s.DamagedFiles != 0 {
 			t.Fatalf("node %d: %+v", n, s)
 		}
+	}
+}
+
+func TestVotersThatHashForLongerThanAPeriodAreStillCompared(t *testing.T) {
+	t.Parallel()
+	for name, slow := range map[string]int{"one follower": 1, "both followers": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3, Config{CompareEvery: testCompareEvery})
+			c.found(1, 1, 2, 3)
+			c.commit(1, 2*hashStepBytes/(8<<10), 8<<10)
+			followers := slices.DeleteFunc([]int{1, 2, 3}, func(n int) bool { return n == c.leader(1) })
+			goal := map[int]uint64{}
+			for _, n := range followers {
+				goal[n] = c.host(n).Soundness().Agreements + 3
+			}
+			c.eventually("the followers agree", func() bool {
+				for _, n := range followers[:slow] {
+					p := &c.host(n).integrity.pacer
+					p.mu.Lock()
+					p.next = time.Now().Add(3 * testCompareEvery)
+					p.mu.Unlock()
+				}
+				c.commit(1, 1, 0)
+				return !slices.ContainsFunc(followers, func(n int) bool { return c.host(n).Soundness().Agreements < goal[n] })
+			})
+		})
 	}
 }
 

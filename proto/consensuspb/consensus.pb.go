@@ -800,9 +800,11 @@ func (x *DigestQuery) GetIndex() uint64 {
 
 // Digest is empty if the replica has none for that checkpoint, and will have none.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sum           []byte                 `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
-	Pending       bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sum     []byte                 `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	Pending bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The replica is at work on some digest, which a new checkpoint would call off.
+	Hashing       bool `protobuf:"varint,3,opt,name=hashing,proto3" json:"hashing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +849,13 @@ func (x *Digest) GetSum() []byte {
 func (x *Digest) GetPending() bool {
 	if x != nil {
 		return x.Pending
+	}
+	return false
+}
+
+func (x *Digest) GetHashing() bool {
+	if x != nil {
+		return x.Hashing
 	}
 	return false
 }
@@ -1240,10 +1249,11 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\x06R\areplica\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"4\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"N\n" +
 	"\x06Digest\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending\"\x86\x01\n" +
+	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
+	"\ahashing\x18\x03 \x01(\bR\ahashing\"\x86\x01\n" +
 	"\x0eSnapshotHeader\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
