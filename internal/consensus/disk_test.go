@@ -30,6 +30,12 @@ func after(n int) func(disktest.Op, string) bool {
 }
 
 func TestLogStaysBoundedAndIdleGroupsPinNothing(t *testing.T) {
+	t.Run("followers keep pace", func(t *testing.T) { fillLog(t, true) })
+	t.Run("a follower may lag", func(t *testing.T) { fillLog(t, false) })
+}
+
+// fillLog lets a log grow further only if it is a leader's, and has outrun a follower's snapshot.
+func fillLog(t *testing.T, keepPace bool) {
 	const limit = 1 << 20
 	c := newCluster(t, 3, Config{MaxLogBytes: limit})
 	groups := c.foundMany(6)
@@ -37,10 +43,16 @@ func TestLogStaysBoundedAndIdleGroupsPinNothing(t *testing.T) {
 		c.commit(group, 3, 100)
 	}
 	for range 40 {
-		c.commit(1, 16, 8<<10)
+		if c.commit(1, 16, 8<<10); keepPace {
+			c.verify(1, 1, 2, 3)
+		}
 		for n := 1; n <= 3; n++ {
 			// The limit is checked before entries are queued, and the queue may hold a quarter as much again.
-			if bytes := c.host(n).LogBytes(); bytes > limit+limit/2 {
+			bytes, most := c.host(n).LogBytes(), int64(limit+limit/2)
+			if !keepPace && c.host(n).stretch.until.Load() != nil {
+				most = stretchFactor*limit + limit/2
+			}
+			if bytes > most {
 				t.Fatalf("node %d has %d bytes of log", n, bytes)
 			}
 		}

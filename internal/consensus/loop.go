@@ -46,7 +46,9 @@ type loop struct {
 	peers    map[transport.Peer]*peer
 	unsent   []*peer
 	logBytes int64 // when the reclaimer was last told to look
-	sending  int   // snapshots on their way out
+	// takenBytes of entries have been given to Raft, and not yet to the log.
+	takenBytes int64
+	sending    int // snapshots on their way out
 
 	appends, noRoom wait
 	catchUp         catchUp
@@ -106,7 +108,7 @@ func (l *loop) advance() {
 		}
 	}
 	clear(l.marked)
-	l.marked = l.marked[:0]
+	l.marked, l.takenBytes = l.marked[:0], 0
 }
 
 func (l *loop) tick() {

@@ -282,22 +282,24 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 // node's pace, or lets the group go on without it.
 func (r *replica) takes(m *consensuspb.Message) bool {
 	h := r.host
-	if h.log.QueuedBytes() > h.config.MaxLogBytes/4 {
+	// A follower that was held up hears many appends in one turn, before the log has seen any.
+	waiting := h.log.QueuedBytes() + h.loop.takenBytes
+	if waiting > h.config.MaxLogBytes/4 {
 		return false
 	}
-	// Empty entries are let in, so that a new leader can commit, and reads go on.
-	hasData := false
+	bytes := int64(0)
 	for _, e := range m.Entries {
-		hasData = hasData || len(e.Data) > 0
+		bytes += int64(len(e.Data))
 	}
-	if !hasData {
-		return true
-	}
-	if h.log.Full() || h.db.Full() {
+	// When uncommitted entries fill the log, only taking more can ever empty it. Those that merely wait to be applied go by themselves.
+	stuck := h.pinned.Load() && h.uncommittedBytes.Load() > h.config.MaxLogBytes/4 && r.seen.Index >= r.commit
+	fits := stuck || h.log.Bytes()+waiting < h.logLimit()
+	// Empty entries are let in, so that a new leader can commit, and reads go on.
+	if bytes > 0 && (!fits || h.log.Full() || h.db.Full()) {
 		return false
 	}
-	// When uncommitted entries fill the log, only taking more can ever empty it.
-	return h.log.Bytes() < h.logLimit() || h.pinned.Load() && r.seen.Index >= r.commit
+	h.loop.takenBytes += bytes
+	return true
 }
 
 func raftMessage(m *consensuspb.Message) *raftpb.Message {
