@@ -22,3 +22,19 @@ against the limit. And the tests lent ports from 16384 up, which those machines'
 
 **Power loss.** On eleven machines at 1,980 commits a second: one lost power, another was destroyed, and 21 s later the ten that were left all lost power within a few seconds of each other. Commits were back 9 s after the first of those, with
 no operator. No answer was wrong, all 139,322 paths read back, 200 audits were clean, and no digests differed.
+
+## The full preload, and three flaws behind two flaky unit tests
+
+**A lone repair missed every turn.** With a million files, a wiped node leaves a backlog of minutes. A store served batches of one rank oldest first, and sent back what had waited 4 s. So a
+namespace with one degraded pack got its turn only by luck: a forced race needed four set-ups and then two, where it needs one with little data. A lone job now passes the pages of its rank.
+
+**A slow voter was never compared.** `TestReplicasAgreeUnderLoad…` failed about one run in eight on a busy machine. Each checkpoint called off the hashing of the one before, and a leader waited only for its own.
+Once hashing took longer than `--compare-every`, no digests were ever compared, and nothing said so. A leader now waits, for a period or a minute, while any voter hashes. A test with slowed followers failed before and passes now.
+
+**A follower's log could pass its limit.** `TestLogStaysBounded…` failed once, and in about one run of twenty with eight copies on four cores. There were three causes, and our first fix, for the first, did not end the failures.
+
+- A follower that was held up took many appends in one turn, each judged by a queue that none had reached yet.
+- A log that is full of *uncommitted* entries must take more. That exception also applied while entries only waited to be applied, and for as long as the reclaimer then slept.
+- A leader that has outrun a follower's snapshot stretches its log, as documented. The test is older than that. It now has a half in which followers keep pace and no exception is made, and a half with the old load that excuses only such a leader.
+
+After the fixes it passed 102 runs of 102 under the same stress.
