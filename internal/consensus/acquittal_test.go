@@ -4,23 +4,48 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewater-imaging/varve/internal/transport"
 )
 
 // register is what a test lets a host know of its run.
 type register struct {
 	recorded [6]atomic.Bool // by node
-	proven   atomic.Bool
+	// restarted have done so since the stop, and crashed not cleanly.
+	restarted, crashed [6]atomic.Bool
+	lost               [6]atomic.Bool
+	proven             atomic.Bool
 }
 
 func (r *register) Recorded(peer transport.Peer) bool { return r.recorded[peer.Node].Load() }
 
 func (r *register) Proven() bool { return r.proven.Load() }
 
+func (r *register) Vouches(peer transport.Peer) bool {
+	return r.Firsthand(peer) && !r.restarted[peer.Node].Load()
+}
+
+func (r *register) Firsthand(peer transport.Peer) bool {
+	return r.Recorded(peer) && !r.crashed[peer.Node].Load()
+}
+
+func (r *register) Forgoes(a Absence) bool { return r.lost[a.Voter.Peer().Node].Load() }
+
+// prove has the start proven, and recorded by these nodes.
+func (r *register) prove(nodes ...int) {
+	r.proven.Store(true)
+	for _, n := range nodes {
+		r.recorded[n].Store(true)
+	}
+}
+
 // restartWithRecords restarts a node as its owner does, with no record of the run anywhere.
 func (s *stage) restartWithRecords(n int) *register {
 	records := &register{}
-	s.stop(n)
+	if s.host(n) != nil {
+		s.stop(n)
+	}
 	s.config.Held = true
 	s.start(n)
 	s.intercept(n)
@@ -82,4 +107,97 @@ func TestAProvenStartAcquitsNoReplicaThatItHasToMakeAnew(t *testing.T) {
 	if !s.host(2).Doubted() {
 		t.Fatal("a clean stop would have it acquitted")
 	}
+}
+
+func TestAVoterThatHasRestartedAcquitsNobodyAndOneThatHasCrashedExcusesNobody(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.stop(3)
+	records := s.restartWithRecords(2)
+	records.restarted[1].Store(true)
+	records.prove(1)
+	s.staysOnProbation(2, "node 1 may have been put back to a time before another run")
+	records.crashed[1].Store(true)
+	records.lost[3].Store(true)
+	s.staysOnProbation(2, "node 1 may have lost its record of another run")
+	records.crashed[1].Store(false)
+	s.commit(1, 3, 0)
+}
+
+// promote makes a node a voter of group 1.
+func (s *stage) promote(n int) {
+	s.change((*Host).AddLearner, 1, id(n))
+	must(s.t, s.host(n).Join(1, id(n)))
+	s.change((*Host).Promote, 1, id(n))
+}
+
+// In each case a run from another image may have ended probation unknown to the voter that is left, and then have
+// committed with node 1 alone.
+func TestAVoterThatNeedNotHaveRecordedAnotherRunAcquitsNobodyAndExcusesNobody(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*stage) (left int){
+		"it is new": func(s *stage) int {
+			s.promote(4)
+			s.change((*Host).Remove, 1, id(3))
+			return 4
+		},
+		"the group has grown and shrunk": func(s *stage) int {
+			s.promote(4)
+			s.promote(5)
+			s.change((*Host).Remove, 1, id(4))
+			s.change((*Host).Remove, 1, id(5))
+			s.change((*Host).AddLearner, 1, NewReplicaID(id(4).Peer(), 2))
+			return 3
+		},
+		"its log cannot say whether it has": func(s *stage) int {
+			had := s.status(3, 1).Applied
+			s.eventually("the log is truncated", func() bool {
+				s.commit(1, 32, 2<<10)
+				return s.host(3).log.State(1).BaseIndex > had+64
+			})
+			return 3
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 5, Config{MaxLogBytes: leastMaxLogBytes}, 1, 2, 3)
+			s.stop(2)
+			left := change(s)
+			s.commit(1, 1, 0)
+			s.verify(1, left)
+			s.deliver(func(l letter) bool { return l.from == 2 && l.to == left || l.from == left && l.to == 2 })
+			records := s.restartWithRecords(2)
+			records.prove(left)
+			records.lost[1].Store(true)
+			s.eventually("it has the voter's answer", func() (has bool) {
+				s.inside(2, func(r *replica) { has = r.inquiry == nil || r.inquiry.answers[id(left)] != nil })
+				return has
+			})
+			s.staysOnProbation(2, "node 1 alone may know of another run")
+		})
+	}
+}
+
+func TestAProvenStartIsAcquittedByTheVoterThatStayedWhileAnotherWasRemoved(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.stop(2)
+	s.change((*Host).Remove, 1, id(3))
+	s.stop(3)
+	s.restartWithRecords(2).prove(1)
+	s.commit(1, 3, 0)
+}
+
+func TestAProofThatComesAfterProbationLiftsAFloorWhoseHolderHasDied(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	holder := s.leader(1)
+	restarted, other := 1+holder%3, 1+(holder+1)%3
+	s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp && l.kind != raftpb.MsgPreVote })
+	s.inside(holder, func(r *replica) { must(t, r.raft.Propose(nil)) })
+	records := s.restartWithRecords(restarted)
+	records.recorded[holder].Store(true)
+	records.recorded[other].Store(true)
+	s.eventually("probation ends", func() bool { return !s.status(restarted, 1).Probation })
+	s.stop(holder)
+	s.deliverAll()
+	s.awaitWaitingFor(restarted, 1, id(holder))
+	records.prove()
+	s.commit(1, 3, 0)
 }

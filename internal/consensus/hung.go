@@ -33,3 +33,11 @@ func (h *Host) Hung() bool {
 	}
 	return errors.Is(h.Soundness().Failure, errHung)
 }
+
+// Resumable follows a Close without an error. It reports whether a host that Hung has stopped left all that it
+// promised on the disk, so that the same process may open it again without probation. It notes where the log ends,
+// or the next start would take a last frame that is damaged for one that was never synced.
+func (h *Host) Resumable() bool {
+	soundness := h.Soundness()
+	return errors.Is(soundness.Failure, errHung) && soundness.Damage == nil && h.Settled() && h.writeEnd() == nil
+}

@@ -29,3 +29,15 @@ func TestAnIdleGroupLeavesALeaderWhoseLoopHangs(t *testing.T) {
 		return leader != 0 && leader != id(hung)
 	})
 }
+
+func TestAHostThatHungMayResumeUnlessAReplicaWasOnProbation(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.restartWithRecords(2)
+	for n, want := range map[int]bool{1: true, 2: false} {
+		h := s.host(n)
+		h.Hung()
+		if s.stop(n); h.Resumable() != want {
+			t.Errorf("node %d should be resumable: %v", n, want)
+		}
+	}
+}

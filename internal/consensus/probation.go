@@ -147,7 +147,7 @@ func (r *replica) stillHeld() bool {
 	if r.held && !d.held.Load() {
 		if r.held = false; d.unproven && r.inquiry == nil {
 			r.inquiry = newInquiry(rand.Uint64())
-			r.inquiry.ofStart = true
+			r.inquiry.ofStart, r.inquiry.logEnd = true, position{r.lastTerm, r.last}
 		}
 		r.publishStanding(nil)
 	}

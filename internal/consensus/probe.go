@@ -24,8 +24,9 @@ type inquiry struct {
 	lost    map[ReplicaID]bool                // by its last word, be that an answer or none
 	leader  ReplicaID                         // the last that acted as one
 	vouched *consensuspb.Answer               // a leader's, until enough voters have recorded this run
-	// ofStart says that nothing is held against the replica but that its node has restarted.
+	// ofStart says that nothing is held against the replica but that its node has restarted. Its log then ended at logEnd.
 	ofStart bool
+	logEnd  position
 
 	nextRound, pauseTicks uint64
 }
@@ -54,7 +55,7 @@ func (r *replica) probe(to ReplicaID, plea bool) {
 		q.restart(l.ticks)
 	}
 	q.asked[to] = l.ticks
-	probe := &consensuspb.Probe{Nonce: q.nonce, Plea: plea, Members: r.members()}
+	probe := &consensuspb.Probe{Nonce: q.nonce, Plea: plea, Members: r.members(), Applied: r.seen.Index, LastTerm: r.lastTerm, LastIndex: r.last}
 	l.enqueue(&consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Probe: probe}, nil)
 }
 
@@ -120,17 +121,18 @@ func (r *replica) hearAnswer(from ReplicaID, a *consensuspb.Answer) {
 		r.review()
 	} else if r.onProbation() {
 		q.vouched = a
-		r.endEarly()
+		r.learnMembers(a.Members)
+		r.endOnVouch()
 	}
 }
 
 // review ends probation, or sets the floor anew, if all have answered.
 func (r *replica) review() {
-	if r.onProbation() && r.endEarly() {
+	if r.acquit() || r.onProbation() && r.endOnVouch() {
 		return
 	}
 	var missing []ReplicaID
-	q, witnesses := r.inquiry, r.witnesses()
+	q, witnesses := r.inquiry, r.awaited()
 	for _, id := range witnesses {
 		if _, asked := q.asked[id]; !asked {
 			r.probe(id, false)
@@ -183,7 +185,7 @@ func (r *replica) hearProbe(from ReplicaID, probe *consensuspb.Probe) {
 	r.learnMembers(probe.Members)
 	r.host.loop.answer(r.group, r.id, from, &consensuspb.Answer{
 		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last,
-		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(),
+		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(), Changes: r.changesSince(probe),
 	})
 	if probe.Plea && r.leads() {
 		r.vouch(from, probe.Nonce)
@@ -203,7 +205,9 @@ func (r *replica) vouch(to ReplicaID, nonce uint64) {
 	p := &proposal{replica: r, kind: raftpb.EntryNormal, deadline: time.Now().Add(answerWait)}
 	p.done = func(_ any, err error) {
 		if delete(r.pleas, to); err == nil {
-			r.host.loop.answer(r.group, r.id, to, &consensuspb.Answer{Nonce: nonce, Term: r.term, LastTerm: p.term, LastIndex: p.index, Vouches: true})
+			r.host.loop.answer(r.group, r.id, to, &consensuspb.Answer{
+				Nonce: nonce, Term: r.term, LastTerm: p.term, LastIndex: p.index, Vouches: true, Members: r.members(),
+			})
 		}
 	}
 	p.arrive()

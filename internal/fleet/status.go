@@ -130,7 +130,7 @@ func (r report) addGroups() {
 // addWaits names who is waited for under rule 8, which is the one wait that may need an operator.
 func (r report) addWaits(waits []witness.Wait) {
 	var culprits, commands []string
-	why := "too few other nodes have answered to show that nothing has happened since a clean stop (of three nodes, it takes all)"
+	why := "a disk may be older than it looks, and too few other nodes have run ever since a clean stop to show that it is not"
 	for _, wait := range waits {
 		if !wait.Clean {
 			why = "after a crash a disk may be older than it looks"

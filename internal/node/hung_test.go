@@ -187,6 +187,24 @@ func TestAClusterWhoseDisksAllHangForAWhileLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAGroupWithOneVoterAwayGoesOnOnceTheHungDiskOfAnotherAnswers(t *testing.T) {
+	s := newSite(t)
+	nodes, disks, c := s.foundOnDisks()
+	ns, err := c.GetNamespace(t.Context(), "tiles")
+	must(t, err)
+	voters := slices.DeleteFunc(slices.Clone(nodes), func(p *process) bool { return !slices.Contains(ns.Replicas, p.Name) })
+	away, slow := voters[0], voters[1]
+	c = s.client(voters[2])
+	must(t, away.stop())
+	s.await("the other two commit", func() bool { return s.publishes(c) })
+	disks[slow].hang("/node/meta")
+	go s.publishes(c)
+	s.await("its replicas have stopped", func() bool { return s.hasProblem(c, "META_DISK_FAILED", slow.Name) })
+	disks[slow].release()
+	s.await("they are opened again", func() bool { return disks[slow].lives.Load() > 1 })
+	s.await("the namespace commits", func() bool { return s.publishes(c) })
+}
+
 func TestADiskThatHangsAndThenFailsIsNotTakenBack(t *testing.T) {
 	s := newSite(t)
 	nodes, disks, c := s.foundOnDisks()

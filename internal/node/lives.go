@@ -38,14 +38,16 @@ func Run(ctx context.Context, config Config) (err error) {
 	port := sharePort(config.Listener)
 	defer port.close()
 	var unfit *membership.Unfit
-	for renewals := 0; ; renewals++ {
-		n := &node{Config: config, syncs: &witness.Syncs{FS: config.FS}, unfit: unfit}
+	for renewals, resumed := 0, false; ; renewals++ {
+		n := &node{Config: config, syncs: &witness.Syncs{FS: config.FS}, unfit: unfit, resumed: resumed}
 		n.storeFS, n.metaFS = watchFS(n.syncs), watchFS(n.syncs)
 		n.Listener = port.turn(ctx)
 		err := n.run(ctx)
+		resumed = n.resumable
 		found, renew := errors.AsType[membership.Unfit](err)
-		if (errors.Is(err, meta.ErrSetAside) || errors.Is(err, errDiskBack)) && !renew {
-			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen.
+		if (errors.Is(err, meta.ErrSetAside) || errors.Is(err, errDiskBack) || errors.Is(err, witness.ErrRefuted)) && !renew {
+			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen,
+			// and a life that follows a refuted one takes nothing on trust.
 			if unfit, renewals = nil, renewals-1; ctx.Err() != nil {
 				return nil
 			}
@@ -69,10 +71,12 @@ func Run(ctx context.Context, config Config) (err error) {
 // run is one life.
 func (n *node) run(ctx context.Context) (err error) {
 	defer func() {
+		var closing error
 		for _, closer := range slices.Backward(n.closers) {
-			err = errors.Join(err, closer())
+			closing = errors.Join(closing, closer())
 		}
-		if err == nil {
+		n.resumable = errors.Is(err, errDiskBack) && closing == nil && n.mayResume()
+		if err = errors.Join(err, closing); err == nil {
 			n.recordStop()
 		}
 	}()

@@ -57,6 +57,8 @@ type node struct {
 	// unfit is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
 	unfit   *membership.Unfit
 	newborn bool
+	// resumable says that this life's replicas were stopped by a hang and forgot nothing, and resumed that the last one's were.
+	resumable, resumed bool
 	// stopping says that the life ends because it was asked to.
 	stopping bool
 	// closers run last to first.

@@ -112,7 +112,7 @@ func (n *node) openWitness(parts membership.Parts) (err error) {
 		folders = append(folders, n.FS.PathJoin(n.Dir, metaFolder))
 	}
 	n.witness, err = witness.Open(witness.Config{
-		FS: n.FS, Dir: n.Dir, Folders: folders, Syncs: n.syncs, Newborn: n.newborn, HasRun: parts.Identity.HasRun,
+		FS: n.FS, Dir: n.Dir, Folders: folders, Syncs: n.syncs, Newborn: n.newborn, HasRun: parts.Identity.HasRun, Resumed: n.resumed,
 		Net: parts.Net, Maps: parts.Maps, Addresses: parts.Addresses, Meta: parts.Meta, Dial: n.Dial, Log: n.Log,
 	})
 	return err

@@ -58,15 +58,19 @@ func TestThreeNodesThatStoppedCleanlyNeedNoOperatorToDoWithoutOneDisk(t *testing
 	}
 }
 
-func TestAClusterThatStoppedCleanlyNeedsNoOperatorToDoWithoutANodeThatNeverReturns(t *testing.T) {
+func TestAClusterThatStoppedCleanlyWaitsForANodeThatNeverReturnsUntilItIsRemoved(t *testing.T) {
 	t.Parallel()
 	for _, zones := range []string{"abca", "abcab"} {
 		t.Run(zones, func(t *testing.T) {
 			o := newOutage(t, zones)
 			o.run(o.end(false, o.everyone()...)[1:]...)
+			o.expectWait("tiles")
+			c := o.client(o.nodes[o.voters[1]])
+			_, err := c.RemoveNode(t.Context(), o.voters[0], client.RemoveOptions{})
+			must(t, err)
 			o.commit(o.voters[1])
 			o.await("the root answers", func() bool {
-				status, _ := o.client(o.nodes[o.voters[1]]).Status(t.Context())
+				status, _ := c.Status(t.Context())
 				return status.RootLeader != ""
 			})
 		})

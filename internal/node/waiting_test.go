@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/internal/tables/disktest"
+	"github.com/tidewater-imaging/varve/proto/witnesspb"
 )
 
 // outage is a cluster with one namespace, whose nodes can lose power.
@@ -22,12 +24,14 @@ type outage struct {
 	head   uint64
 }
 
-func newOutage(t *testing.T, zones string) *outage {
+func newOutage(t *testing.T, zones string) *outage { return newOutageWith(t, zones, downAfter) }
+
+func newOutageWith(t *testing.T, zones string, downAfter time.Duration) *outage {
 	o := &outage{site: newSite(t), nodes: map[string]*process{}}
 	var all []*process
 	for i, zone := range zones {
 		config := blank(fmt.Sprint("n", i+1), string(zone), "n1:1", "n2:1")
-		config.FS, config.ReplaceAfter = disktest.New(), time.Hour
+		config.FS, config.ReplaceAfter, config.DownAfter = disktest.New(), time.Hour, downAfter
 		o.run(config)
 		all = append(all, o.nodes[config.Name])
 		o.await("the node listens", func() bool { return o.greet(all[i], "") != nil })
@@ -59,7 +63,25 @@ func newOutage(t *testing.T, zones string) *outage {
 			return strings.Contains(metrics, fmt.Sprintf("\nvarve_replicas %d\n", replicas))
 		})
 	}
+	for _, name := range o.voters {
+		for _, other := range o.voters {
+			o.await("a voter has recorded its fellow's run", func() bool { return other == name || o.lastRun(name, other) != 0 })
+		}
+	}
 	return o
+}
+
+// lastRun returns the run of a node that is on a witness's disk, or 0.
+func (o *outage) lastRun(witness, of string) uint64 {
+	p, ledger := o.nodes[witness], &witnesspb.Ledger{}
+	if membership.LoadRecord(p.FS, p.Dir, "ledger", ledger) != nil {
+		return 0
+	}
+	id := o.mapAt(p).NodeNamed(of).GetId()
+	if i := slices.IndexFunc(ledger.Watched, func(e *witnesspb.Entry) bool { return e.Peer.GetNode() == id }); i >= 0 {
+		return ledger.Watched[i].Run
+	}
+	return 0
 }
 
 func (o *outage) run(configs ...node.Config) {
@@ -134,6 +156,11 @@ func (o *outage) expectNoAnswer(via string) {
 func (o *outage) expectWait(group string) {
 	o.t.Helper()
 	o.expectNoAnswer(o.voters[1])
+	o.awaitNamedWait(group)
+}
+
+func (o *outage) awaitNamedWait(group string) {
+	o.t.Helper()
 	c, name := o.client(o.nodes[o.voters[1]]), o.voters[0]
 	o.await("status names the wait", func() bool {
 		status, _ := c.Status(o.t.Context())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/cluster"
@@ -15,7 +16,8 @@ import (
 // A clean stop leaves a record that names some witnesses. A start from that disk is proven once a majority of them
 // have saved its run, and have shown none since the stop. Two majorities share a witness, so only one start is.
 //
-// A witness that has lost its disk, or has crashed since, counts against that majority: it may have been the one that knew.
+// Only a witness that saw the stop and has run ever since counts. Any other may have been put back to an image
+// of its own, and so have forgotten the run that it alone knew of. That is believed only about a voter that is lost.
 
 const (
 	stopFile = "stop"
@@ -30,9 +32,8 @@ func (w *Witness) takeStop() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	w.unbroken = err == nil && len(runs) > 0 && sameMark(stop.Mark, runs[len(runs)-1])
 	// A ledger that is lost says nothing against the roles' folders.
-	whole := w.unbroken || err == nil && len(runs) == 0
+	whole := err == nil && (len(runs) == 0 || sameMark(stop.Mark, runs[len(runs)-1]))
 	for _, folder := range w.Folders {
 		stamp := &pb.Stop{}
 		whole = whole && membership.LoadRecord(w.FS, folder, stopFile, stamp) == nil && sameMark(stamp.Mark, stop.Mark)
@@ -42,6 +43,9 @@ func (w *Witness) takeStop() error {
 		for _, peer := range stop.Witnesses {
 			w.witnessAt(fromWire(peer)).ofStop = true
 		}
+		for _, presence := range stop.Present {
+			w.sawStop[fromWire(presence.Peer)] = presence.Run
+		}
 	}
 	dir, err := w.FS.OpenDir(w.Dir)
 	if err != nil {
@@ -50,38 +54,39 @@ func (w *Witness) takeStop() error {
 	return errors.Join(w.FS.Remove(w.FS.PathJoin(w.Dir, stopFile)), dir.Sync(), dir.Close())
 }
 
-// confirming counts the witnesses of the last stop that have confirmed this start. It needs the lock.
-func (w *Witness) confirming() (count int) {
-	for _, known := range w.witnesses {
-		if known.ofStop && known.firsthand && known.saved {
-			count++
-		}
-	}
-	return count
-}
-
 // weighStop needs the lock.
 func (w *Witness) weighStop(m *cluster.Map) {
 	if w.standing != Pending {
 		return
 	}
-	hopeful, half := 0, len(w.stop.Witnesses)/2
+	vouching, hopeful, half := 0, 0, len(w.stop.Witnesses)/2
 	for peer, known := range w.witnesses {
-		if known.ofStop && (known.firsthand && known.saved || (known.firsthand || !known.answered) && !w.gone(m, peer)) {
+		if known.ofStop && known.vouches {
+			vouching++
+		} else if known.ofStop && w.sawStop[peer] != 0 && !known.restarted && !w.gone(m, peer) {
 			hopeful++
 		}
 	}
-	if w.confirming() > half {
-		w.standing = Proven
-	} else if hopeful <= half {
+	if vouching > half {
+		w.standing, w.trusted = Proven, true
+	} else if vouching+hopeful <= half {
 		w.standing = Unproven
 	}
 }
 
-// uncontested reports that no other start from the last stop has been proven, or ever will be. That takes only half of
-// its witnesses: in a cluster of three, one. It needs the lock.
+// uncontested reports that most witnesses of the last stop, restarted or not, know firsthand of no other start from it.
+// Of two, as in a cluster of three, one will do: the other is the voter that is lost. It needs the lock.
 func (w *Witness) uncontested() bool {
-	return w.stop != nil && !w.overtaken && 2*w.confirming() >= len(w.stop.Witnesses)
+	if w.stop == nil || w.overtaken {
+		return false
+	}
+	confirming, named := 0, len(w.stop.Witnesses)
+	for _, known := range w.witnesses {
+		if known.ofStop && known.firsthand && known.saved {
+			confirming++
+		}
+	}
+	return confirming > named/2 || confirming == 1 && named == 2
 }
 
 // candidates returns the watchers, and as many other nodes as it takes to make wantedWitnesses. Those that are down
@@ -99,8 +104,8 @@ func (w *Witness) candidates(m *cluster.Map) []transport.Peer {
 	return peers
 }
 
-// Leave is for a clean stop, after Run and while the Net still works. It raises the counter a last time, and chooses
-// the witnesses of this stop.
+// Leave is for a clean stop, after Run and while the Net still works. It raises the counter a last time, chooses
+// the witnesses of this stop, and notes which of them, and of the fellow voters, have seen it.
 func (w *Witness) Leave() {
 	m := w.Maps.Map()
 	w.mu.Lock()
@@ -109,38 +114,45 @@ func (w *Witness) Leave() {
 	_ = w.save(cleared) // RecordStop finds that out too.
 	candidates, visits := w.candidates(m), map[transport.Peer]*pb.Visit{}
 	w.mu.Lock()
-	for _, peer := range candidates {
-		visits[peer] = w.visitTo(w.witnessAt(peer))
-		visits[peer].Mark, visits[peer].Leaving = w.synced, true
+	w.chooseWitnesses(m)
+	for peer, known := range w.witnesses {
+		if (known.ofNextStop || known.fellow && !w.gone(m, peer)) && !m.Node(peer.Node).GetDown() {
+			visits[peer] = w.visitTo(known)
+			if known.ofNextStop {
+				visits[peer].Mark, visits[peer].Leaving = w.synced, true
+			}
+		}
 	}
 	w.mu.Unlock()
-	asked := slices.DeleteFunc(slices.Clone(candidates), func(peer transport.Peer) bool { return m.Node(peer.Node).GetDown() })
+	asked := slices.Collect(maps.Keys(visits))
 	responses := callAll(context.Background(), w.Net, asked, kindVisit, func(peer transport.Peer) transport.Message { return visits[peer] })
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var staying, silent []transport.Peer
-	for _, peer := range candidates {
+	silent, staying := slices.Clone(candidates), 0
+	for peer, response := range responses {
 		memory := &pb.Memory{}
-		if response, answered := responses[peer]; !answered || memory.UnmarshalVT(response) != nil {
-			silent = append(silent, peer)
+		if memory.UnmarshalVT(response) != nil {
 			continue
 		}
-		w.takeTestimony(w.witnessAt(peer), memory)
-		if w.judge(peer, memory.Mark) && !memory.Leaving {
-			staying = append(staying, peer)
+		silent = slices.DeleteFunc(silent, func(other transport.Peer) bool { return other == peer })
+		if w.takeTestimony(peer, memory); w.judge(peer, memory.Mark) && !memory.Leaving {
+			w.present = append(w.present, &pb.Presence{Peer: toWire(peer), Run: memory.OwnRun})
+			if slices.Contains(candidates, peer) {
+				staying++
+			}
 		}
 	}
 	// If just half stay, they are made a majority, so that the node can restart while the others are away.
-	if w.nextWitnesses = candidates; len(silent) > 0 && 2*len(staying) == len(candidates) {
+	if w.nextWitnesses = candidates; len(silent) > 0 && 2*staying == len(candidates) {
 		w.nextWitnesses = slices.DeleteFunc(candidates, func(peer transport.Peer) bool { return peer == silent[0] })
 	}
 }
 
-// mayStayClean reports whether the last stop's witnesses could tell the next run all that they could have told this one.
-// One that has crashed would pass for firsthand by then. It needs the lock.
+// mayStayClean reports whether the next run could be told all that this one could have been.
+// A node that has crashed would pass for firsthand by then. It needs the lock.
 func (w *Witness) mayStayClean() bool {
 	for _, known := range w.witnesses {
-		if known.ofStop && known.answered && !known.firsthand {
+		if (known.ofStop || known.fellow) && known.answered && !known.firsthand {
 			return false
 		}
 	}
@@ -148,20 +160,20 @@ func (w *Witness) mayStayClean() bool {
 }
 
 // RecordStop follows Leave, once every role has closed without an error. `settled` says that no replica was still
-// on probation. If one was, the stop must not wash its doubts away: it is clean only if the last one still may be.
+// on probation. If one was, the stop must not wash its doubts away: it is clean only if the last one still may be,
+// and only those who saw that one can prove it.
 func (w *Witness) RecordStop(settled bool) error {
 	m := w.Maps.Map()
 	w.mu.Lock()
 	stop := &pb.Stop{
-		Witnesses: convert(w.nextWitnesses, toWire), Crashes: m.Node(w.self.Node).GetCrashes(),
+		Witnesses: convert(w.nextWitnesses, toWire), Present: w.present, Crashes: m.Node(w.self.Node).GetCrashes(),
 		Unchecked: !w.confessed && (w.standing != Proven || w.owesCheck(m)),
 	}
-	// Only a majority makes the last stop void, so that other witnesses may be named.
-	earned, unmarked := settled || w.standing == Proven, w.synced == nil
+	earned, unmarked := settled, w.synced == nil
 	if !earned && w.mayStayClean() {
-		earned, stop.Witnesses = true, w.stop.Witnesses
+		earned, stop.Witnesses, stop.Present = true, w.stop.Witnesses, w.stop.Present
 	}
-	earned = earned && w.ledger.Behind == ""
+	earned = earned && !w.refuted()
 	w.mu.Unlock()
 	if !earned {
 		return nil

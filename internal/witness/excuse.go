@@ -15,10 +15,7 @@ import (
 
 // Excused reports whether a replica on probation may stop waiting for a voter. Unless that has left the group, the
 // replica's own log then stands in for what it knew. So the watchers must have found nothing against this disk, and
-// since that is no proof after a crash, it also takes an operator's word or a clean stop (rule 8).
-//
-// After a clean stop the root also excuses a voter whose name a blank disk asks for at its very address. For a
-// namespace the root's admission of that disk says as much, but the root cannot admit anyone while it waits itself.
+// since that is no proof, it also takes an operator's word (rule 8).
 func (w *Witness) Excused(a consensus.Absence) bool {
 	m := w.Maps.Map()
 	if left(m, a) {
@@ -26,9 +23,21 @@ func (w *Witness) Excused(a consensus.Absence) bool {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	lost := a.Lost || m.Lost(a.Group, a.Voter)
-	vacated := a.Group == cluster.RootGroup && w.vacated[a.Voter.Peer()]
-	return w.cleared && (w.givenUp(m, a.Group, a.Voter, lost) || (lost || vacated) && w.uncontested() && w.recordedByMost(a))
+	return w.cleared && w.givenUp(m, a.Group, a.Voter, a.Lost || m.Lost(a.Group, a.Voter))
+}
+
+// Forgoes is that of consensus.Records: for a voter that is lost, a clean stop stands in for the operator's word.
+//
+// The root also counts as lost a voter whose name a blank disk asks for at its very address. For a namespace
+// the root's admission of that disk says as much, but the root cannot admit anyone while it waits itself.
+func (w *Witness) Forgoes(a consensus.Absence) bool {
+	m := w.Maps.Map()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	lost := a.Lost || m.Lost(a.Group, a.Voter) || a.Group == cluster.RootGroup && w.vacated[a.Voter.Peer()]
+	forgoes := lost && w.cleared && w.uncontested()
+	w.trusted = w.trusted || forgoes
+	return forgoes
 }
 
 // left reports whether the map proves that a voter has left, and the replica knows of all who took over from it.
@@ -140,7 +149,9 @@ func (w *Witness) handleWaits(_ transport.Peer, _ []byte, reply transport.Reply)
 
 func (w *Witness) waits() *pb.Waits {
 	m := w.Maps.Map()
-	waits := &pb.Waits{Clean: w.Standing() == Pending}
+	w.mu.Lock()
+	waits := &pb.Waits{Clean: w.stop != nil && !w.overtaken}
+	w.mu.Unlock()
 	for group, status := range w.waiting() {
 		waits.Waits = append(waits.Waits, w.describeWait(m, group, status))
 	}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,20 +19,22 @@ func voter(node uint32) consensus.ReplicaID {
 }
 
 func lostVoter() consensus.Absence {
-	return consensus.Absence{Group: cluster.RootGroup, Voter: voter(2), Lost: true, Voters: []consensus.ReplicaID{voter(1), voter(2), voter(4)}}
+	return consensus.Absence{Group: cluster.RootGroup, Voter: voter(2), Lost: true}
 }
+
+func (l *life) doesWithout(a consensus.Absence) bool { return l.Excused(a) || l.Forgoes(a) }
 
 func (r *rig) expectNoExcuse(l *life) {
 	r.t.Helper()
 	r.await("the watchers have found nothing", func() bool { return l.Count() > 0 })
-	r.throughout("a lost voter is waited for", func() bool { return !l.Excused(lostVoter()) })
+	r.throughout("a lost voter is waited for", func() bool { return !l.doesWithout(lostVoter()) })
 }
 
 func TestALostVoterIsExcusedAfterACleanStopButNotAfterTheCrashThatFollows(t *testing.T) {
 	r := newRig(t, 4)
 	l := r.start(subject, r.stop(subject))
-	r.await("it is excused", func() bool { return l.Excused(lostVoter()) })
-	if l.Excused(consensus.Absence{Group: cluster.RootGroup, Voter: voter(2)}) {
+	r.await("it is excused", func() bool { return l.doesWithout(lostVoter()) })
+	if l.doesWithout(consensus.Absence{Group: cluster.RootGroup, Voter: voter(2)}) {
 		t.Fatal("a voter that is only silent is excused")
 	}
 	r.change(2, func(node *clusterpb.Node) { node.Incarnation++ })
@@ -56,16 +59,24 @@ func TestAFolderFromAnotherTimeMakesAStopUnclean(t *testing.T) {
 }
 
 func TestWitnessesThatLostTheirDisksCountAgainstACleanStop(t *testing.T) {
-	r := newRig(t, 6)
-	image := r.stop(subject)
-	for _, wiped := range []uint32{2, 3, 5} {
-		r.crash(wiped)
-		r.change(wiped, func(node *clusterpb.Node) { node.Incarnation++ })
-		blank := vfs.NewCrashableMem()
-		must(t, blank.MkdirAll(folder, 0o700))
-		r.open(wiped, blank, true)
+	t.Parallel()
+	for _, c := range []struct {
+		witnesses uint32
+		wiped     []uint32
+	}{{4, []uint32{2, 3}}, {4, []uint32{2, 3, 5}}, {5, []uint32{2, 3, 5}}, {2, []uint32{2, 3}}} {
+		t.Run(fmt.Sprint(len(c.wiped), " of ", c.witnesses), func(t *testing.T) {
+			r := newRig(t, c.witnesses+1)
+			image := r.stop(subject)
+			for _, wiped := range c.wiped {
+				r.crash(wiped)
+				r.change(wiped, func(node *clusterpb.Node) { node.Incarnation++ })
+				blank := vfs.NewCrashableMem()
+				must(t, blank.MkdirAll(folder, 0o700))
+				r.open(wiped, blank, true)
+			}
+			r.expectNoExcuse(r.start(subject, image))
+		})
 	}
-	r.expectNoExcuse(r.start(subject, image))
 }
 
 func TestWitnessesOfAStopKnowOfTheNextRunThoughTheyAreNoWatchers(t *testing.T) {

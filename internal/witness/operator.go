@@ -50,7 +50,7 @@ type Wait struct {
 	// Node is the one that waits.
 	Node  uint32
 	Group uint64
-	// Clean says that the node stopped cleanly, and that the wait would also end if more witnesses of that stop answered.
+	// Clean says that the node stopped cleanly, but that too few others have run ever since to prove it.
 	Clean bool
 	// For are those whose return, or removal, would end the wait.
 	For []transport.Peer

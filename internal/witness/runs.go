@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/consensus"
 	"github.com/tidewater-imaging/varve/internal/transport"
 	pb "github.com/tidewater-imaging/varve/proto/witnesspb"
 )
@@ -24,6 +23,8 @@ type testimony struct {
 	lastRun uint64
 	// firsthand says that it had not crashed since it heard from the run that it showed.
 	firsthand bool
+	// vouches says that it saved this run in the very run of its own that saw the last stop, and restarted that it has left that one.
+	vouches, restarted bool
 	// saved says that its disk has had this run, and recorded that it has at least tried. Its groups cannot wait for
 	// a disk that has failed or hangs; such a node stops cleanly only if it can save, and else is on probation itself.
 	saved, recorded bool
@@ -32,12 +33,16 @@ type testimony struct {
 }
 
 // takeTestimony needs the lock.
-func (w *Witness) takeTestimony(known *witness, memory *pb.Memory) {
+func (w *Witness) takeTestimony(peer transport.Peer, memory *pb.Memory) {
+	known := w.witnessAt(peer)
 	known.lastRun, known.current = memory.LastRun, memory.LastRun == w.run && memory.Saved
+	known.restarted = memory.OwnRun != w.sawStop[peer]
+	known.vouches = known.vouches || known.current && !known.restarted
 	if memory.LastRun != w.run {
 		known.firsthand = known.firsthand || memory.Firsthand && !known.answered
 		if !w.descendsFrom(memory.LastRun) {
 			w.overtaken, w.standing = true, Unproven
+			w.doubtLedger()
 		}
 		return
 	}
@@ -45,6 +50,24 @@ func (w *Witness) takeTestimony(known *witness, memory *pb.Memory) {
 	w.heard = w.heard || saved != known.saved || recorded != known.recorded
 	known.saved, known.recorded, known.wanted = saved, recorded, known.wanted && !recorded
 }
+
+// doubtLedger is for a ledger that may be old, and lack runs. Each node's entry is in doubt until that node is heard
+// from, however often this one stops cleanly meanwhile. It needs the lock.
+func (w *Witness) doubtLedger() {
+	for _, entry := range w.ledger.Watched {
+		g := w.guests[entry.Peer.GetNode()]
+		entry.Firsthand = g != nil && g.run != 0 && g.run == entry.Run
+	}
+}
+
+// Refuted reports that this run's replicas may have forgotten something which probation has not made up for.
+func (w *Witness) Refuted() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.refuted()
+}
+
+func (w *Witness) refuted() bool { return w.trusted && w.overtaken || w.ledger.Behind != "" }
 
 // descendsFrom needs the lock.
 func (w *Witness) descendsFrom(run uint64) bool {
@@ -55,32 +78,30 @@ func (w *Witness) descendsFrom(run uint64) bool {
 func (w *Witness) Recorded(peer transport.Peer) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.recorded(peer)
-}
-
-// Proven is that of consensus.Records.
-func (w *Witness) Proven() bool { return w.Standing() == Proven }
-
-// recorded needs the lock.
-func (w *Witness) recorded(peer transport.Peer) bool {
 	known := w.witnessAt(peer)
-	if !known.recorded && !known.wanted {
+	if known.fellow = true; !known.recorded && !known.wanted {
 		known.wanted = true
 		w.nudge()
 	}
 	return known.recorded
 }
 
-// recordedByMost reports whether this node and those that have recorded its run are a majority without an absent
-// voter. It needs the lock.
-func (w *Witness) recordedByMost(a consensus.Absence) bool {
-	count := 0
-	for _, id := range a.Voters {
-		if id.Peer() == w.self || id != a.Voter && w.recorded(id.Peer()) {
-			count++
-		}
-	}
-	return count > len(a.Voters)/2
+// Proven is that of consensus.Records.
+func (w *Witness) Proven() bool { return w.Standing() == Proven }
+
+// Vouches is that of consensus.Records.
+func (w *Witness) Vouches(peer transport.Peer) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.witnessAt(peer).vouches
+}
+
+// Firsthand is that of consensus.Records.
+func (w *Witness) Firsthand(peer transport.Peer) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	known := w.witnessAt(peer)
+	return known.firsthand && known.saved
 }
 
 // guest is what a witness knows of a visitor beyond the ledger.
@@ -106,13 +127,13 @@ func (w *Witness) receive(entry *pb.Entry, visit *pb.Visit, reply transport.Repl
 		}
 	}
 	if entry.Run == visit.Run {
-		g.run = visit.Run
+		g.run, entry.Firsthand = visit.Run, true
 	}
 	answer := func() func() {
 		saved, hung := w.isSaved(entry), !w.savingSince.IsZero() && time.Since(w.savingSince) > visitTimeout
 		memory := &pb.Memory{
 			Mark: entry.Mark, LastRun: entry.Run, Saved: saved, Unsavable: !saved && (w.unsavable || hung),
-			Firsthand: w.unbroken || g.run != 0 && g.run == entry.Run, Leaving: w.stopping,
+			Firsthand: entry.Firsthand, Leaving: w.stopping, OwnRun: w.run,
 		}
 		return func() { reply(memory, nil) }
 	}

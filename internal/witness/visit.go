@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/cluster"
+	"github.com/tidewater-imaging/varve/internal/consensus"
 	"github.com/tidewater-imaging/varve/internal/errs"
 	"github.com/tidewater-imaging/varve/internal/membership"
 	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/witnesspb"
 )
 
@@ -17,9 +19,9 @@ const visitTimeout = 3 * time.Second
 
 // witness is a node that this run visits.
 type witness struct {
-	// These are the reasons: it watches this node, the last stop names it, the next may, it is a neighbour, or
-	// a replica on probation waits for its record.
-	watches, ofStop, ofNextStop, neighbour, wanted bool
+	// These are the reasons: it watches this node, the last stop names it, the next may, it is a neighbour, it has
+	// shared a group with this run, or a replica on probation waits for its record.
+	watches, ofStop, ofNextStop, neighbour, fellow, wanted bool
 	// calling is set while a visit is under way, and failedAt when the last one brought no answer.
 	calling  bool
 	failedAt time.Time
@@ -31,13 +33,13 @@ type witness struct {
 
 // chooseWitnesses adds the watchers by this map. Earlier ones stay, since a late answer counts too. It needs the lock.
 func (w *Witness) chooseWitnesses(m *cluster.Map) {
-	if m.NodesEpoch() == w.graphEpoch {
+	if w.chooseFellows(m); m.NodesEpoch() == w.graphEpoch {
 		return
 	}
 	w.graphEpoch = m.NodesEpoch()
 	for peer, known := range w.witnesses {
 		known.watches, known.ofNextStop = false, false
-		if (known.answered || w.gone(m, peer)) && w.cleared && !known.ofStop && !known.neighbour && !known.wanted && !known.calling {
+		if (known.answered || w.gone(m, peer)) && w.cleared && !known.ofStop && !known.neighbour && !known.fellow && !known.calling {
 			delete(w.witnesses, peer)
 		}
 	}
@@ -49,6 +51,24 @@ func (w *Witness) chooseWitnesses(m *cluster.Map) {
 	}
 	for _, peer := range neighbours(m, w.self.Node) {
 		w.witnessAt(peer).neighbour = true
+	}
+}
+
+// chooseFellows has the other voters hear of this run even if it needs no probation. The next may need their word.
+func (w *Witness) chooseFellows(m *cluster.Map) {
+	if m.Epoch() == w.fellowsEpoch {
+		return
+	}
+	w.fellowsEpoch = m.Epoch()
+	for _, seating := range m.Seatings {
+		if !slices.ContainsFunc(seating.Seats, func(seat *clusterpb.Seat) bool { return consensus.ReplicaID(seat.Replica).Peer() == w.self }) {
+			continue
+		}
+		for _, seat := range seating.Seats {
+			if peer := consensus.ReplicaID(seat.Replica).Peer(); peer.Node != w.self.Node {
+				w.witnessAt(peer).fellow = true
+			}
+		}
 	}
 }
 
@@ -85,11 +105,12 @@ func (w *Witness) silentWatchers(m *cluster.Map) (silent []transport.Peer) {
 func (w *Witness) visitAll() {
 	m, visits := w.Maps.Map(), map[transport.Peer]*pb.Visit{}
 	w.mu.Lock()
+	undecided := w.standing == Pending || !w.overtaken && !w.uncontested()
 	for peer, known := range w.witnesses {
 		follows := known.watches || known.ofStop && known.kept.GetRun() != w.run
 		news := !known.current || follows && w.synced != nil && !sameMark(known.kept, w.synced)
 		// A mark may be old, and the root unable to change it.
-		vital := known.watches || known.ofStop && w.standing == Pending || known.neighbour && !w.mayStore()
+		vital := known.watches || known.ofStop && undecided || known.neighbour && !w.mayStore()
 		needed := known.wanted || !w.gone(m, peer) && (vital || !m.Node(peer.Node).GetDown())
 		if known.calling || !news || !needed || time.Since(known.failedAt) < lookEvery/2 {
 			continue
@@ -128,7 +149,7 @@ func (w *Witness) hear(peer transport.Peer, visit *pb.Visit, memory *pb.Memory) 
 	}
 	before := known.testimony
 	if w.judge(peer, memory.Mark) {
-		w.takeTestimony(known, memory)
+		w.takeTestimony(peer, memory)
 		// One that shows the same again is not asked again at once.
 		if known.answered && sameMark(memory.Mark, visit.Checked) && known.testimony == before {
 			known.failedAt = time.Now()

@@ -4,16 +4,19 @@
 //     A disk that is behind one of them is Unfit, and becomes a new incarnation.
 //   - That is no proof, since the counter lags by a second. So a run promises nothing until it has been recorded by
 //     nodes that any later run will ask (runs.go), and every start puts the node's replicas on probation.
-//   - A clean stop names witnesses. If most of them know of no later run, the next start is proven (clean.go): its
-//     replicas need only a majority of their groups to say the same. Any other has its store checked (shards.go).
+//   - A clean stop names witnesses. If most of them have run ever since and know of no later run, the next start is
+//     proven (clean.go): its replicas need only a majority of their groups to say the same. Any other has its store
+//     checked (shards.go).
 //   - A replica on probation waits for the other voters, but for those that are excused (excuse.go, operator.go).
 //
 // It promises that a disk which has kept all that it synced is never found behind, and that no replica skips
-// probation if another run has voted for it since the disk's stop. model/runs.pml checks the second.
+// probation if another run has voted for it since the disk's stop, however many other disks have gone back.
+// model/runs.pml checks the second. To do without a voter that is lost, it does believe others' clean stops.
 package witness
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -39,6 +42,10 @@ const (
 	stragglerTime = 3 * time.Second
 )
 
+// ErrRefuted ends a run that did without probation, or without a voter, and has since been shown a run that its disk
+// lacks. The node is to start again, as after a crash.
+var ErrRefuted = errors.New("another node knows of a run that this disk lacks")
+
 // Config is what a Witness needs before the node's replicas open.
 type Config struct {
 	FS  vfs.FS
@@ -50,6 +57,8 @@ type Config struct {
 	// Newborn says that this very process chose the disk's ID, so that the disk has no past to forget.
 	// HasRun says that a ledger has been written here.
 	Newborn, HasRun bool
+	// Resumed says that this very process had the replicas open before, and that they have forgotten nothing.
+	Resumed bool
 
 	Net       *transport.Net
 	Maps      *cluster.Cache
@@ -96,11 +105,14 @@ type Witness struct {
 	// savingSince is set while a save is under way.
 	savingSince time.Time
 
-	// stop is the record that this start found, or nil. nextWitnesses are those that Leave has chosen.
-	stop          *pb.Stop
+	// stop is the record that this start found, or nil. sawStop has the runs in which other nodes saw it.
+	stop    *pb.Stop
+	sawStop map[transport.Peer]uint64
+	// nextWitnesses and present are what Leave has found for the next record.
 	nextWitnesses []transport.Peer
-	// unbroken says that the ledger is new, or as a clean stop left it.
-	unbroken bool
+	present       []*pb.Presence
+	// trusted says that a replica may have gone on without some voter, in the belief that the disk is the node's last.
+	trusted bool
 	// overtaken says that some node knows of a run which is not in this disk's past.
 	overtaken bool
 	// heard says that a witness has said something which the replicas on probation have yet to hear of.
@@ -109,8 +121,8 @@ type Witness struct {
 	confessed bool
 
 	witnesses map[transport.Peer]*witness
-	// graphEpoch is the NodesEpoch of the map by which the witnesses were last chosen.
-	graphEpoch uint64
+	// graphEpoch is the NodesEpoch of the map by which the witnesses were last chosen, and fellowsEpoch its Epoch.
+	graphEpoch, fellowsEpoch uint64
 	// cleared says that enough watchers have been asked, and that none has found the disk behind.
 	cleared bool
 	// freshEpoch is set once this run has reached the root. No replica that was listed later can have been forgotten.
@@ -128,7 +140,7 @@ func Open(config Config) (*Witness, error) {
 	w := &Witness{
 		Config: config, self: config.Net.Self(), run: rand.Uint64(), started: time.Now(), wake: make(chan struct{}, 1),
 		witnesses: map[transport.Peer]*witness{}, dismissed: map[transport.Peer]bool{}, guests: map[uint32]*guest{},
-		unseated: map[consensus.ReplicaID]bool{},
+		unseated: map[consensus.ReplicaID]bool{}, sawStop: map[transport.Peer]uint64{}, trusted: config.Resumed,
 	}
 	if err := w.load(); err != nil {
 		return nil, err
@@ -140,9 +152,10 @@ func Open(config Config) (*Witness, error) {
 		return nil, err
 	}
 	if w.Newborn {
-		w.standing, w.cleared, w.unbroken, w.stop = Proven, true, true, nil
+		w.standing, w.cleared, w.stop = Proven, true, nil
 	} else if w.stop == nil {
 		w.standing = Unproven
+		w.doubtLedger()
 	}
 	w.chooseWitnesses(w.Maps.Map())
 	w.Net.Handle(kindVisit, w.handleVisit)
@@ -165,15 +178,15 @@ func (w *Witness) Count() uint64 {
 	return w.synced.GetCount()
 }
 
-// Run works until ctx ends, and then returns nil; or it returns a membership.Unfit. Unless the node is newborn,
-// the host and the store must be held, and are released here. Either may be nil.
+// Run works until ctx ends, and then returns nil; or it returns a membership.Unfit or ErrRefuted. Unless the
+// node is newborn, the host and the store must be held, and are released here. Either may be nil.
 func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.Store) error {
 	w.mu.Lock()
 	w.host, w.store = host, shards
 	w.mu.Unlock()
 	if host != nil && !w.Newborn {
 		host.Consult(w)
-		host.Release(true)
+		host.Release(!w.Resumed)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return w.keepLedger(ctx) })
@@ -228,12 +241,15 @@ func (w *Witness) conclude() error {
 	if !w.cleared && behind == "" && (w.standing == Proven || w.heardEnough(m)) {
 		w.cleared, w.urgent, w.heard = true, true, true
 	}
-	standing, heard, mayStore := w.standing, w.heard, w.mayStore()
+	standing, heard, mayStore, refuted := w.standing, w.heard, w.mayStore(), w.refuted()
 	w.heard = false
 	w.mu.Unlock()
 	if behind != "" {
 		_ = w.save(false) // If it fails, the next start hears the same from the same watcher.
 		return membership.Unfit{Reason: behind}
+	} else if refuted {
+		w.Log.Warn("the node starts again, on probation", "because", ErrRefuted)
+		return ErrRefuted
 	}
 	if standing != was {
 		w.Log.Info("the witnesses of the last stop have answered", "proven", standing == Proven, "after", time.Since(w.started))

@@ -153,6 +153,12 @@ func TestARunFromAnEarlierImageThatReachedOneNodeSpoilsTheProofHoweverLateThatAn
 		defer l.mu.Unlock()
 		return l.standing == Unproven && l.owesCheck(r.maps.Map())
 	})
+	if <-l.ended; !errors.Is(l.err, ErrRefuted) {
+		t.Fatalf("it ended with %v", l.err)
+	}
+	if r.start(subject, r.stop(subject)).stop != nil {
+		t.Fatal("a stop has washed the doubt away")
+	}
 }
 
 // isolate cuts or heals every node but the subject and one other.
@@ -198,7 +204,7 @@ func TestAWitnessWhoseDiskFailsOrHangsHoldsUpNoGroupAndProvesNothing(t *testing.
 	for name, hangs := range map[string]bool{"fails": false, "hangs": true} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 3)
-			image, disk := r.stop(subject), stuckFS{letGo: make(chan struct{})}
+			disk := stuckFS{letGo: make(chan struct{})}
 			r.wrap = func(files vfs.FS) vfs.FS { disk.FS = files; return disk }
 			r.start(2, r.stop(2))
 			if r.wrap = nil; hangs {
@@ -206,8 +212,8 @@ func TestAWitnessWhoseDiskFailsOrHangsHoldsUpNoGroupAndProvesNothing(t *testing.
 			} else {
 				close(disk.letGo)
 			}
-			l := r.start(subject, image)
-			if r.awaitRecorded(2, 3); l.Proven() {
+			l := r.start(subject, r.stop(subject))
+			if r.awaitRecorded(2, 3); l.Proven() || l.Vouches(voter(2).Peer()) || l.Firsthand(voter(2).Peer()) {
 				t.Fatal("a run that one of two witnesses could forget is proven")
 			}
 		})

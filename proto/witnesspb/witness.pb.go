@@ -171,7 +171,9 @@ type Entry struct {
 	Peer  *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	Mark  *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The last run of the peer that has asked to be recorded.
-	Run           uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	Run uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	// Since `run` was heard from, this node has neither crashed nor been found overtaken.
+	Firsthand     bool `protobuf:"varint,4,opt,name=firsthand,proto3" json:"firsthand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *Entry) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *Entry) GetFirsthand() bool {
+	if x != nil {
+		return x.Firsthand
+	}
+	return false
 }
 
 type Peer struct {
@@ -289,7 +298,9 @@ type Stop struct {
 	// The store is to be checked even if the next start is proven.
 	Unchecked bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The map's count of the store's crashes. A higher one was reported by a run that this disk does not know.
-	Crashes       uint64 `protobuf:"varint,4,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	Crashes uint64 `protobuf:"varint,4,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// The witnesses and fellow voters that saw the stop.
+	Present       []*Presence `protobuf:"bytes,5,rep,name=present,proto3" json:"present,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +363,66 @@ func (x *Stop) GetCrashes() uint64 {
 	return 0
 }
 
+func (x *Stop) GetPresent() []*Presence {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
+// Presence names a node, and the run of its own in which it answered.
+type Presence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Presence) Reset() {
+	*x = Presence{}
+	mi := &file_witnesspb_witness_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presence) ProtoMessage() {}
+
+func (x *Presence) ProtoReflect() protoreflect.Message {
+	mi := &file_witnesspb_witness_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
+func (*Presence) Descriptor() ([]byte, []int) {
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Presence) GetPeer() *Peer {
+	if x != nil {
+		return x.Peer
+	}
+	return nil
+}
+
+func (x *Presence) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 // Word is an operator's, on its way to the root's replicas.
 type Word struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +436,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_witnesspb_witness_proto_msgTypes[5]
+	mi := &file_witnesspb_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +448,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[5]
+	mi := &file_witnesspb_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +461,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{5}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Word) GetPeer() *Peer {
@@ -426,7 +497,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_witnesspb_witness_proto_msgTypes[6]
+	mi := &file_witnesspb_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +509,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[6]
+	mi := &file_witnesspb_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +522,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{6}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Visit) GetMark() *Mark {
@@ -505,16 +576,18 @@ type Memory struct {
 	// `last_run` is on the witness's disk; or it is not, and the disk has just refused it.
 	Saved     bool `protobuf:"varint,4,opt,name=saved,proto3" json:"saved,omitempty"`
 	Unsavable bool `protobuf:"varint,5,opt,name=unsavable,proto3" json:"unsavable,omitempty"`
-	// The witness has not crashed since it heard from `last_run`, so it cannot have forgotten a later one that way.
-	Firsthand     bool `protobuf:"varint,6,opt,name=firsthand,proto3" json:"firsthand,omitempty"`
-	Leaving       bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// As in Entry.
+	Firsthand bool `protobuf:"varint,6,opt,name=firsthand,proto3" json:"firsthand,omitempty"`
+	Leaving   bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The run of the witness itself.
+	OwnRun        uint64 `protobuf:"fixed64,8,opt,name=own_run,json=ownRun,proto3" json:"own_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Memory) Reset() {
 	*x = Memory{}
-	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	mi := &file_witnesspb_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +599,7 @@ func (x *Memory) String() string {
 func (*Memory) ProtoMessage() {}
 
 func (x *Memory) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	mi := &file_witnesspb_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +612,7 @@ func (x *Memory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memory.ProtoReflect.Descriptor instead.
 func (*Memory) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{7}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Memory) GetMark() *Mark {
@@ -584,11 +657,18 @@ func (x *Memory) GetLeaving() bool {
 	return false
 }
 
+func (x *Memory) GetOwnRun() uint64 {
+	if x != nil {
+		return x.OwnRun
+	}
+	return 0
+}
+
 // Waits answers the question what a node is waiting for.
 type Waits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Waits []*Wait                `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
-	// Its last stop was clean, and too few witnesses of that stop have answered to prove it.
+	// Its last stop was clean, and no other run is known since.
 	Clean         bool `protobuf:"varint,2,opt,name=clean,proto3" json:"clean,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -596,7 +676,7 @@ type Waits struct {
 
 func (x *Waits) Reset() {
 	*x = Waits{}
-	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	mi := &file_witnesspb_witness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +688,7 @@ func (x *Waits) String() string {
 func (*Waits) ProtoMessage() {}
 
 func (x *Waits) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	mi := &file_witnesspb_witness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +701,7 @@ func (x *Waits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waits.ProtoReflect.Descriptor instead.
 func (*Waits) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{8}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Waits) GetWaits() []*Wait {
@@ -652,7 +732,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_witnesspb_witness_proto_msgTypes[9]
+	mi := &file_witnesspb_witness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +744,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[9]
+	mi := &file_witnesspb_witness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +757,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{9}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Wait) GetGroup() uint64 {
@@ -722,19 +802,24 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\alineage\x18\x02 \x01(\x06R\alineage\x12'\n" +
 	"\x04runs\x18\x03 \x03(\v2\x13.varve.witness.MarkR\x04runs\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12.\n" +
-	"\awatched\x18\x06 \x03(\v2\x14.varve.witness.EntryR\awatchedJ\x04\b\x05\x10\x06\"k\n" +
+	"\awatched\x18\x06 \x03(\v2\x14.varve.witness.EntryR\awatchedJ\x04\b\x05\x10\x06\"\x89\x01\n" +
 	"\x05Entry\x12'\n" +
 	"\x04peer\x18\x01 \x01(\v2\x13.varve.witness.PeerR\x04peer\x12'\n" +
 	"\x04mark\x18\x02 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03run\"<\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x1c\n" +
+	"\tfirsthand\x18\x04 \x01(\bR\tfirsthand\"<\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\x9a\x01\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xcd\x01\n" +
 	"\x04Stop\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x121\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x13.varve.witness.PeerR\twitnesses\x12\x1c\n" +
 	"\tunchecked\x18\x03 \x01(\bR\tunchecked\x12\x18\n" +
-	"\acrashes\x18\x04 \x01(\x04R\acrashes\"I\n" +
+	"\acrashes\x18\x04 \x01(\x04R\acrashes\x121\n" +
+	"\apresent\x18\x05 \x03(\v2\x17.varve.witness.PresenceR\apresent\"E\n" +
+	"\bPresence\x12'\n" +
+	"\x04peer\x18\x01 \x01(\v2\x13.varve.witness.PeerR\x04peer\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\x06R\x03run\"I\n" +
 	"\x04Word\x12'\n" +
 	"\x04peer\x18\x01 \x01(\v2\x13.varve.witness.PeerR\x04peer\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\"\xca\x01\n" +
@@ -744,14 +829,15 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06record\x18\x06 \x01(\bR\x06record\x12\x19\n" +
 	"\blast_run\x18\a \x01(\x06R\alastRun\x12\x18\n" +
-	"\aleaving\x18\b \x01(\bR\aleavingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xbe\x01\n" +
+	"\aleaving\x18\b \x01(\bR\aleavingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd7\x01\n" +
 	"\x06Memory\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x19\n" +
 	"\blast_run\x18\x03 \x01(\x06R\alastRun\x12\x14\n" +
 	"\x05saved\x18\x04 \x01(\bR\x05saved\x12\x1c\n" +
 	"\tunsavable\x18\x05 \x01(\bR\tunsavable\x12\x1c\n" +
 	"\tfirsthand\x18\x06 \x01(\bR\tfirsthand\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleavingJ\x04\b\x02\x10\x03\"H\n" +
+	"\aleaving\x18\a \x01(\bR\aleaving\x12\x17\n" +
+	"\aown_run\x18\b \x01(\x06R\x06ownRunJ\x04\b\x02\x10\x03\"H\n" +
 	"\x05Waits\x12)\n" +
 	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\x12\x14\n" +
 	"\x05clean\x18\x02 \x01(\bR\x05clean\"\x8e\x01\n" +
@@ -773,18 +859,19 @@ func file_witnesspb_witness_proto_rawDescGZIP() []byte {
 	return file_witnesspb_witness_proto_rawDescData
 }
 
-var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_witnesspb_witness_proto_goTypes = []any{
-	(*Mark)(nil),   // 0: varve.witness.Mark
-	(*Ledger)(nil), // 1: varve.witness.Ledger
-	(*Entry)(nil),  // 2: varve.witness.Entry
-	(*Peer)(nil),   // 3: varve.witness.Peer
-	(*Stop)(nil),   // 4: varve.witness.Stop
-	(*Word)(nil),   // 5: varve.witness.Word
-	(*Visit)(nil),  // 6: varve.witness.Visit
-	(*Memory)(nil), // 7: varve.witness.Memory
-	(*Waits)(nil),  // 8: varve.witness.Waits
-	(*Wait)(nil),   // 9: varve.witness.Wait
+	(*Mark)(nil),     // 0: varve.witness.Mark
+	(*Ledger)(nil),   // 1: varve.witness.Ledger
+	(*Entry)(nil),    // 2: varve.witness.Entry
+	(*Peer)(nil),     // 3: varve.witness.Peer
+	(*Stop)(nil),     // 4: varve.witness.Stop
+	(*Presence)(nil), // 5: varve.witness.Presence
+	(*Word)(nil),     // 6: varve.witness.Word
+	(*Visit)(nil),    // 7: varve.witness.Visit
+	(*Memory)(nil),   // 8: varve.witness.Memory
+	(*Waits)(nil),    // 9: varve.witness.Waits
+	(*Wait)(nil),     // 10: varve.witness.Wait
 }
 var file_witnesspb_witness_proto_depIdxs = []int32{
 	0,  // 0: varve.witness.Ledger.runs:type_name -> varve.witness.Mark
@@ -793,18 +880,20 @@ var file_witnesspb_witness_proto_depIdxs = []int32{
 	0,  // 3: varve.witness.Entry.mark:type_name -> varve.witness.Mark
 	0,  // 4: varve.witness.Stop.mark:type_name -> varve.witness.Mark
 	3,  // 5: varve.witness.Stop.witnesses:type_name -> varve.witness.Peer
-	3,  // 6: varve.witness.Word.peer:type_name -> varve.witness.Peer
-	0,  // 7: varve.witness.Visit.mark:type_name -> varve.witness.Mark
-	0,  // 8: varve.witness.Visit.checked:type_name -> varve.witness.Mark
-	0,  // 9: varve.witness.Memory.mark:type_name -> varve.witness.Mark
-	9,  // 10: varve.witness.Waits.waits:type_name -> varve.witness.Wait
-	3,  // 11: varve.witness.Wait.missing:type_name -> varve.witness.Peer
-	3,  // 12: varve.witness.Wait.vacated:type_name -> varve.witness.Peer
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 6: varve.witness.Stop.present:type_name -> varve.witness.Presence
+	3,  // 7: varve.witness.Presence.peer:type_name -> varve.witness.Peer
+	3,  // 8: varve.witness.Word.peer:type_name -> varve.witness.Peer
+	0,  // 9: varve.witness.Visit.mark:type_name -> varve.witness.Mark
+	0,  // 10: varve.witness.Visit.checked:type_name -> varve.witness.Mark
+	0,  // 11: varve.witness.Memory.mark:type_name -> varve.witness.Mark
+	10, // 12: varve.witness.Waits.waits:type_name -> varve.witness.Wait
+	3,  // 13: varve.witness.Wait.missing:type_name -> varve.witness.Peer
+	3,  // 14: varve.witness.Wait.vacated:type_name -> varve.witness.Peer
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_witnesspb_witness_proto_init() }
@@ -818,7 +907,7 @@ func file_witnesspb_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witnesspb_witness_proto_rawDesc), len(file_witnesspb_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -268,7 +268,7 @@ func TestAWholeClusterComesBackAsItWasAfterAKillOrAStop(t *testing.T) {
 	}
 }
 
-func TestAClusterThatStoppedCleanlyGoesOnWithoutAVoterThatNeverReturns(t *testing.T) {
+func TestAClusterThatStoppedCleanlyWaitsForAVoterThatNeverReturnsUntilItIsRemoved(t *testing.T) {
 	s := newDiskScene(t)
 	replicas := s.replicas()
 	root := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas
@@ -278,6 +278,10 @@ func TestAClusterThatStoppedCleanlyGoesOnWithoutAVoterThatNeverReturns(t *testin
 	}
 	s.Stop(s.Names()...)
 	s.Restart(s.Names(gone)...)
+	s.expectRefusing(s.Names(gone)[0])
+	s.awaitWaiting("tiles for " + gone)
+	s.awaitWaiting("since a clean stop")
+	s.Varve("node", "rm", gone).OK(t)
 	s.expectServing()
 	s.awaitStatus("to have a root again", func(status client.Status) bool { return status.RootLeader != "" })
 }
