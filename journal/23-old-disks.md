@@ -85,7 +85,7 @@ those that it would choose as holders. A run that reaches fewer than half of the
 
 ## What is left
 
-Entry 31 has since replaced the ticket, and deals with the first three of these.
+Entry 31 has since replaced the ticket, and deals with the first and the third of these.
 
 - A run that ends before most witnesses have saved its start, normally a fraction of a second, is unknown to them. If it voted, an image of the stop before it still counts as clean.
 - A clean stop of the whole cluster leaves no tickets, so every store is checked afterwards, and a voter that does not return is waited for.

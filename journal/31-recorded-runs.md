@@ -7,6 +7,8 @@ Entry 23 left four gaps. Two could give a wrong answer, and tests now show both 
 
 Two needed an operator after a clean stop of the whole cluster: a wiped disk among three nodes, and a voter that never returned.
 
+The first design, commit 1ad04c5, claimed to close all four, and lost: a review had it give stale answers in three ways. It is described as it was, up to "What a review found".
+
 ## The choice
 
 All four come from a run that promises something before anyone who will be asked knows of it. The first two options were considered only on paper.
@@ -54,9 +56,33 @@ The model found two mistakes, both in a stop that comes while replicas are still
 Two of our own tests asked for too much at first. They put the right disk back after an old image had left its counter with a watcher, and expected a keeper that had crashed
 to go on without a voter that was found unfit. Both are waits that entry 23 describes.
 
+## What a review found
+
+We had claimed that the two sets "always meet", that a witness which has crashed does not count, and that an image of a witness's clean stop could do harm only with five other things gone wrong.
+Each was wrong, and each now has a test in `internal/node/forgotten_runs_test.go` in which 1ad04c5 answers with an old head.
+
+- **The sets do not meet once members change.** Two voters record a run, one is replaced, and its successor acquits the image. To count only the disk's own voters is not enough, as a test in
+  `internal/consensus` shows: a group can grow to five, have a run recorded by three others, and shrink to the same three again. So an answer now lists the changes in its log since the asker's, and those who agree
+  must be a majority of every set. A stored index of the last change would also work when that log has been cut; we considered it only on paper.
+- **One clean restart washed a witness clean**, whether it had lost its ledger or was an image of itself running. Being firsthand is now kept with each entry, and comes back only when that node is heard from.
+- **Two disks from one backup lost commits.** A backup of a stopped cluster is the most ordinary image there is. We gave the gain back: rule 8 promises to need no operator only as long as the nodes return.
+  A stop now notes the run in which each witness and fellow voter saw it, and only that very run can vouch. That is the ticket's rule again, without the hold. After a stop of the whole cluster
+  a silent voter is waited for and every store is checked, as in entry 23.
+
+On paper it found three more. A late answer that showed another run left acquitted replicas voting; the node now starts again, on probation. Voters that had crashed, or could not save, counted towards acquittal.
+And a replica that ended probation just before the proof came kept its floor, and could wait for a dead holder; the proof now lifts it, unless the log has changed meanwhile.
+It also showed that a disk which had hung came back as after a crash, so that its group waited for a voter that was away. The process never died, so replicas that were settled now go on (entry 33).
+
+We had also lowered the witnesses that excuse a lost voter from a majority to half, for the sake of three nodes, and changed a test to fit. It is a majority again, or one of two. Otherwise the excuse asks more than in entry 23:
+the witnesses must be firsthand, and so must a majority of the group. The one other difference is a stop that just half of the witnesses saw, which names one fewer.
+
+For that excuse to be wrong, one voter must be lost and two more disks must go back to images of clean stops: the node's own, and that of a node which recorded its later run. Every other node that recorded the run must
+be silent, or have gone back too. In a cluster of three that is every disk. `runs.pml` finds it with `WIPED_AND_TWO_IMAGES`, and nothing with one image fewer.
+
 ## What is left
 
 - A proven start makes a replica that it had not made before its stop on full probation, since another run may have made it with no record. If another founder is dead by then, the group waits.
-- A voter whose disk fails or hangs cannot save a run, and its groups go on without that. It may later forget the run, but only by a crash, which puts it on probation itself.
+- A voter whose disk fails or hangs cannot save a run, and its groups go on without that. It may later forget the run, but only by a crash, after which its word does not count.
+- A voter that stays stopped until its fellows have cut their logs past its own is not acquitted, and does without no lost voter.
 - A store's run may be known to one neighbour only, while the root is down. If that disk is lost too, a newer disk that is put back is not checked until the slow roll call of all stores.
-- The model has one group, no changes of members and no shards. Those rest on argument and on tests.
+- The model has one group, one change of members that all learn of at once, and no shards. The rest rests on argument and on tests.

@@ -32,7 +32,7 @@ in which each call began, which costs 67 to 69 ns a call on one goroutine. A tic
 took 11 s. The verdict then takes the paths that a failed disk already had, and so adds nothing to the argument for safety. With ticks of 50 ms, the tests that hang one disk, see it replaced and
 let it return took 6.6 to 7.5 s each. No test pauses a process for longer than the bound.
 
-A sync that succeeds late is as good as any, so a store simply goes on. Replicas that have stopped never run again, so the node opens its parts anew, as after a crash. That also brings back a
+A sync that succeeds late is as good as any, so a store simply goes on. Replicas that have stopped never run again, so the node opens its parts anew. At first it did so as after a crash, until a review showed a group waiting for a voter that was away; replicas that were settled now need no probation. That also brings back a
 cluster whose disks all hung at once. A hang often ends in an error, though, and then the disk stays out of use.
 
 Two things would have hidden the verdict. The loop that reports a dead store first asked the disk for its free space, and so hung too; it now makes do with the last figure. And a loop of Raft that hangs in a read cannot
