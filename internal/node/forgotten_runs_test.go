@@ -115,7 +115,8 @@ func TestTwoImagesFromTheSameBackupOfAStoppedClusterLoseNoCommit(t *testing.T) {
 }
 
 func TestAReplicaThatWasAcquittedGoesOnProbationWhenALateAnswerShowsAnotherRun(t *testing.T) {
-	o := newOutageWith(t, "abcabca", 2*patience)
+	// No witness may be taken for down by mistake, but status names a wait only once the voter is.
+	o := newOutageWith(t, "abcabca", patience/5)
 	away, victim := o.voters[0], o.voters[1]
 	// A run that reaches no watcher, or one of many, leaves no mark that would make the other disk unfit.
 	m, late := o.mapAt(o.nodes[victim]), o.nonVoters()[0]
