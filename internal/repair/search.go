@@ -20,7 +20,7 @@ type subject struct {
 type news struct{ troubleIndex, faultyPacks uint64 }
 
 // search is the planner's knowledge of one subject. A count goes through the table and says which ranks have needs.
-// Each of those gets a pass of its own, which keeps its place while more urgent ones go ahead. When the passes are
+// Each of those gets a pass of its own, which keeps its place while more urgent ones go ahead. When a pass is
 // over, another count shows whether that was all. It has no clock and does nothing itself.
 type search struct {
 	subject
@@ -75,16 +75,9 @@ func newSearch(of subject) *search {
 	return &search{subject: of, passes: map[uint32]*pass{}, outstanding: map[uint32]uint64{}, hopeless: map[uint32]bool{}}
 }
 
+// wantsCount does not wait for the passes that are left: one of a late rank may wait minutes for its turn.
 func (s *search) wantsCount(now time.Time) bool {
-	if s.count != nil || s.news != s.counted {
-		return true
-	}
-	for _, p := range s.passes {
-		if p.retry.due(now) {
-			return false
-		}
-	}
-	return s.recount && s.nextCount.due(now)
+	return s.count != nil || s.news != s.counted || s.recount && s.nextCount.due(now)
 }
 
 // countQuery returns the question for the count's next page, and begins a count if none is under way.

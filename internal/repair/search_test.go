@@ -118,6 +118,19 @@ func TestOnlyOptionalMovesCountAsDoneWhenTheyHaveNoPlace(t *testing.T) {
 	}
 }
 
+func TestWhatAnUrgentPassLeftIsFoundWhileALessUrgentOneWaitsForItsTurn(t *testing.T) {
+	s := newStory()
+	s.counts(&pb.Inspection{Counts: map[uint32]uint64{2: 100, namespace.RankShare: 5000}})
+	// It passes over 10 packs that a crew of the other pass has taken, and those are no failures.
+	s.finishes(tally{made: 90})
+	if !s.wantsCount(s.now) {
+		t.Fatal("no count follows until the new node has its share")
+	}
+	if s.counts(&pb.Inspection{Counts: map[uint32]uint64{2: 10, namespace.RankShare: 5000}}); s.mostUrgent(s.now).rank != 2 {
+		t.Error("the packs that were left do not go first")
+	}
+}
+
 func TestAPackThatKeepsFailingDoesNotHideTheNextNeedOfOneThatWasSeenTo(t *testing.T) {
 	s := newStory()
 	s.counts(&pb.Inspection{Counts: map[uint32]uint64{0: 2}})
