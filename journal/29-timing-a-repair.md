@@ -57,3 +57,16 @@ What fills them does not follow the load. At 80 commits a second over 200 namesp
 We take it that a commit that comes alone pays alone for its lease's opening and ending, its expiry, its re-coding, and every store's questions about all of these, but have not counted them by kind. Letting a link's writer yield before
 it takes its batch, with 128 namespaces asked at once, saved 13% of the segments and no processor time, and was not kept. This needs a change of design, and belongs to the work on speed.
 **The bound on p99 is met on machines of two cores, and missed on machines of one.**
+
+## Two cores again, at 29ed194
+
+These machines were faster than the last, so the load was doubled. Twelve do not hold 0.2, and forty-seven do not hold 0.8, so the last two rows are at more than half of what each carries.
+The machine was cut off from all others for good. Each row is one run, and no answer was wrong.
+
+| machines | load | data | packs | from the write-off | from the loss | calm p99 | p99 in repair |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 | 0.05 | 0.8 | 45,408 | 92.2 s | 106 s | 15.0 ms | 20.9 ms |
+| 12 | 0.1 | 0.8 | 65,530 | 106.6 s | 120 s | 33.5 ms | 32.8 ms |
+| 48 | 0.4 | 3.2 | 56,160 | 31.7 s | 44 s | 27.5 ms | 51.7 ms |
+
+That is 3.4 times as fast, or 2.7 with the fixed wait. On 48 the p99 is 1.88 times its calm value, which is close to the bound of 2. It stayed near 40 ms after the repair, so part of the rise is not repair's.

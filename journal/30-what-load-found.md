@@ -38,3 +38,7 @@ Once hashing took longer than `--compare-every`, no digests were ever compared, 
 - A leader that has outrun a follower's snapshot stretches its log, as documented. The test is older than that. It now has a half in which followers keep pace and no exception is made, and a half with the old load that excuses only such a leader.
 
 After the fixes it passed 102 runs of 102 under the same stress.
+
+**Degraded packs waited for a new node's share.** Two tests of empty disks failed with the full preload, three at a time on one saturated machine: after six minutes, 47 and 30 packs were still degraded, and no log said a word.
+In both, a second disk had been wiped while the first one's successor was still getting its share. A pass steps over packs that another pass's crew has taken, and leaves them to the next count. But no count began while any pass was due, and a
+pass for a share waits behind everything else in the cluster. So the least urgent work held up the most urgent. Now a count follows each pass at once. We found this by reading, since the clusters were gone; a unit test shows the hole, and the logs fit it.
