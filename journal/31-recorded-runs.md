@@ -79,6 +79,9 @@ the witnesses must be firsthand, and so must a majority of the group. The one ot
 For that excuse to be wrong, one voter must be lost and two more disks must go back to images of clean stops: the node's own, and that of a node which recorded its later run. Every other node that recorded the run must
 be silent, or have gone back too. In a cluster of three that is every disk. `runs.pml` finds it with `WIPED_AND_TWO_IMAGES`, and nothing with one image fewer.
 
+A second review showed one more, with a single image. A run may found a new namespace's replica with no probation, and so with no record. The image of the stop before it made that replica anew,
+and did without a wiped voter on the strength of that stop: the head was 1 after commit 3. The excuse now holds only for replicas that were on the disk, as acquittal always did. The model has no founding, and could not have found it.
+
 ## What is left
 
 - A proven start makes a replica that it had not made before its stop on full probation, since another run may have made it with no record. If another founder is dead by then, the group waits.

@@ -87,10 +87,11 @@ func (r *replica) acquit() bool {
 	return true
 }
 
-// awaited returns the witnesses, less those that are lost and can be done without.
+// awaited returns the witnesses, less those that are lost and can be done without. The last stop says nothing of
+// a replica that was not on the disk then, or that a leader has shown to be old.
 func (r *replica) awaited() []ReplicaID {
 	witnesses, records := r.witnesses(), r.host.doubts.records.Load()
-	if records == nil || !r.mostAgree((*records).Firsthand) {
+	if records == nil || !r.inquiry.ofStart || !r.mostAgree((*records).Firsthand) {
 		return witnesses
 	}
 	return slices.DeleteFunc(witnesses, func(id ReplicaID) bool {

@@ -109,6 +109,24 @@ func TestAProvenStartAcquitsNoReplicaThatItHasToMakeAnew(t *testing.T) {
 	}
 }
 
+// A run from another image may have founded it with no probation, and so with no record, and committed with the lost voter.
+func TestAReplicaThatIsMadeAnewDoesWithoutNoLostVoter(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.stop(3)
+	records := s.restartWithRecords(2)
+	records.recorded[1].Store(true)
+	records.lost[3].Store(true)
+	s.host(2).Unsure(func(uint64, ReplicaID) bool { return true })
+	for n := 1; n <= 2; n++ {
+		must(t, s.foundOn(n, 2, 1, 2, 3))
+	}
+	s.commit(1, 3, 0) // The replica that was on the disk does.
+	s.awaitWaitingFor(2, 2, id(3))
+	if s.passTicks(2, 2*maxProbeTicks); !s.status(2, 2).Probation {
+		t.Fatal("probation has ended")
+	}
+}
+
 func TestAVoterThatHasRestartedAcquitsNobodyAndOneThatHasCrashedExcusesNobody(t *testing.T) {
 	s := newStage(t, 3, Config{}, 1, 2, 3)
 	s.stop(3)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,7 +35,7 @@ func TestLogStaysBoundedAndIdleGroupsPinNothing(t *testing.T) {
 	t.Run("a follower may lag", func(t *testing.T) { fillLog(t, false) })
 }
 
-// fillLog lets a log grow further only if it is a leader's, and has outrun a follower's snapshot.
+// fillLog lets a log grow further only while it is stretched for a follower whose snapshot it has outrun.
 func fillLog(t *testing.T, keepPace bool) {
 	const limit = 1 << 20
 	c := newCluster(t, 3, Config{MaxLogBytes: limit})
@@ -48,11 +49,9 @@ func fillLog(t *testing.T, keepPace bool) {
 		}
 		for n := 1; n <= 3; n++ {
 			// The limit is checked before entries are queued, and the queue may hold a quarter as much again.
-			bytes, most := c.host(n).LogBytes(), int64(limit+limit/2)
-			if !keepPace && c.host(n).stretch.until.Load() != nil {
-				most = stretchFactor*limit + limit/2
-			}
-			if bytes > most {
+			held := &c.host(n).stretch.held
+			wasHeld, bytes := held.Load(), c.host(n).LogBytes()
+			if stretched := wasHeld || held.Load(); bytes > limit+limit/2 && (keepPace || !stretched) {
 				t.Fatalf("node %d has %d bytes of log", n, bytes)
 			}
 		}
@@ -67,6 +66,23 @@ func fillLog(t *testing.T, keepPace bool) {
 	for _, group := range groups {
 		c.verify(group, 1, 2, 3)
 	}
+}
+
+func TestAStretchedLogHasALimitToo(t *testing.T) {
+	const limit = 1 << 20
+	c := newCluster(t, 1, Config{MaxLogBytes: limit})
+	c.found(1, 1)
+	c.host(1).stretch.until.Store(new(time.Now().Add(time.Hour)))
+	most := int64(0)
+	for range 2 * stretchFactor * limit / (16 * 8 << 10) {
+		c.commit(1, 16, 8<<10)
+		most = max(most, c.host(1).LogBytes())
+	}
+	if most < 2*limit || most > stretchFactor*limit+limit/2 {
+		t.Errorf("the log reached %d bytes", most)
+	}
+	c.host(1).stretch.until.Store(nil)
+	c.eventually("the log shrinks", func() bool { return c.host(1).LogBytes() < limit && !c.host(1).stretch.held.Load() })
 }
 
 func TestPowerLossAtRandomPointsLosesNothingAndRepeatsNothing(t *testing.T) {

@@ -75,7 +75,7 @@ func (w *Witness) weighStop(m *cluster.Map) {
 }
 
 // uncontested reports that most witnesses of the last stop, restarted or not, know firsthand of no other start from it.
-// Of two, as in a cluster of three, one will do: the other is the voter that is lost. It needs the lock.
+// Of two, as in a cluster of three, one will do, since the group must agree too and has only those two. It needs the lock.
 func (w *Witness) uncontested() bool {
 	if w.stop == nil || w.overtaken {
 		return false
