@@ -42,3 +42,6 @@ After the fixes it passed 102 runs of 102 under the same stress.
 **Degraded packs waited for a new node's share.** Two tests of empty disks failed with the full preload, three at a time on one saturated machine: after six minutes, 47 and 30 packs were still degraded, and no log said a word.
 In both, a second disk had been wiped while the first one's successor was still getting its share. A pass steps over packs that another pass's crew has taken, and leaves them to the next count. But no count began while any pass was due, and a
 pass for a share waits behind everything else in the cluster. So the least urgent work held up the most urgent. Now a count follows each pass at once. We found this by reading, since the clusters were gone; a unit test shows the hole, and the logs fit it.
+
+**And then they rested.** The same test passed on the next run, but we caught it standing still for over two minutes with 76 packs degraded. Their jobs had twice missed their turn at the busiest store. That counted as a fruitless pass, which rests four
+times as long as it took, and it healed when that rest ended. Jobs that were never begun have cost nothing, so they are now only postponed, and are sent again at once.

@@ -75,8 +75,11 @@ func (c *crew) enlist(needs []*pb.Need) {
 
 func (c *crew) run(ctx context.Context) {
 	if len(c.tasks) > 0 {
-		err := c.rounds(ctx)
-		c.tally.fail(len(c.tasks), err)
+		if err := c.rounds(ctx); err != nil {
+			c.tally.fail(len(c.tasks), err)
+		} else {
+			c.tally.postponed = len(c.tasks)
+		}
 	}
 	// Those packs count as failures either way, and so are looked at again.
 	if err := c.salvage(ctx, c.group, c.unread); err != nil {
@@ -84,7 +87,7 @@ func (c *crew) run(ctx context.Context) {
 	}
 }
 
-// rounds returns why some tasks are left, if any are.
+// rounds returns no error if the tasks that are left have only missed their turn.
 func (c *crew) rounds(ctx context.Context) error {
 	ns := c.namespace(c.group)
 	if ns == nil {
@@ -95,10 +98,7 @@ func (c *crew) rounds(ctx context.Context) error {
 		return err
 	}
 	defer lease.Release()
-	for idle := 0; len(c.tasks) > 0; {
-		if idle == maxRounds || c.calledOff.Load() || ctx.Err() != nil {
-			return errs.New(errs.Overloaded, "their turn did not come")
-		}
+	for idle := 0; len(c.tasks) > 0 && idle < maxRounds && !c.calledOff.Load() && ctx.Err() == nil; {
 		named, err := c.name(ctx, lease)
 		if err != nil {
 			return err

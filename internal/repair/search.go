@@ -59,10 +59,12 @@ type pass struct {
 	retry   retry
 }
 
-// tally says what became of some needs. Those that were left undone by right are in neither number.
+// tally says what became of some needs. Those that were left undone by right are in no number.
 type tally struct {
 	made, failed int
-	cause        error
+	// postponed were never begun, since their stores were busy or news came. They have cost nothing, and may be sound.
+	postponed int
+	cause     error
 }
 
 func (t *tally) fail(needs int, cause error) {
@@ -142,13 +144,13 @@ func (s *search) mostUrgent(now time.Time) (first *pass) {
 // takeTally notes what became of a page's needs, and ends the pass if that was its last. It reports whether the pass
 // is stuck: it has achieved nothing, and was a retry already. Once is common, as packs die and leaders change on the way.
 func (s *search) takeTally(p *pass, t tally, now time.Time) (stuck bool) {
-	p.tally.made += t.made
+	p.tally.made, p.tally.postponed = p.tally.made+t.made, p.tally.postponed+t.postponed
 	p.tally.fail(t.failed, t.cause)
 	s.outstanding[p.rank] -= min(s.outstanding[p.rank], uint64(t.made))
 	if p.pages--; p.pages > 0 || !p.scanned {
 		return false
 	}
-	stuck = p.tally.made == 0 && p.tally.failed > 0 && p.retry.gap > 0
+	stuck = p.tally.made+p.tally.postponed == 0 && p.tally.failed > 0 && p.retry.gap > 0
 	next := &pass{rank: p.rank, retry: p.retry}
 	if p.tally.made > 0 {
 		// A pack that has been seen to may have another need now, however the rest of the pass went.
@@ -156,6 +158,10 @@ func (s *search) takeTally(p *pass, t tally, now time.Time) (stuck bool) {
 	}
 	switch {
 	case p.again:
+		s.passes[p.rank] = next
+	case p.tally.postponed > 0:
+		next.retry = retry{}
+		next.retry.putOff(now)
 		s.passes[p.rank] = next
 	case p.tally.failed > 0:
 		next.retry.putOff(now)

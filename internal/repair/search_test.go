@@ -131,6 +131,23 @@ func TestWhatAnUrgentPassLeftIsFoundWhileALessUrgentOneWaitsForItsTurn(t *testin
 	}
 }
 
+func TestAPassThatOnlyWaitedForItsTurnDoesNotRest(t *testing.T) {
+	s := newStory()
+	s.counts(&pb.Inspection{Counts: map[uint32]uint64{2: 76}})
+	for try := range 10 {
+		p := s.mostUrgent(s.now)
+		if p == nil {
+			t.Fatalf("it rests after %d tries", try)
+		}
+		p.pages, p.scanned, p.beganAt = 1, true, s.now
+		s.now = s.now.Add(maxRounds * turnPatience)
+		if s.takeTally(p, tally{postponed: 76}, s.now) {
+			t.Fatal("it counts as stuck")
+		}
+		s.now = s.now.Add(firstRetry)
+	}
+}
+
 func TestAPackThatKeepsFailingDoesNotHideTheNextNeedOfOneThatWasSeenTo(t *testing.T) {
 	s := newStory()
 	s.counts(&pb.Inspection{Counts: map[uint32]uint64{0: 2}})
