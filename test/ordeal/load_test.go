@@ -128,7 +128,9 @@ func (l *load) play(r *run, duration time.Duration) {
 		case <-l.enough:
 			return
 		}
-		r, duration = l.launch(min(furtherData, *dataFlag), furtherFor), furtherFor
+		// These are stretched too, or a long test would come to have more namespaces than a cluster may.
+		duration = stretched(furtherFor)
+		r = l.launch(min(furtherData, *dataFlag), duration)
 	}
 }
 
