@@ -16,6 +16,9 @@ func (c *checker) checkHealing() {
 	slices.SortFunc(c.record.Surveys, func(a, b *Survey) int { return cmp.Compare(a.Start, b.Start) })
 	before := &Survey{}
 	for i, fault := range c.record.Faults {
+		if fault.Beyond {
+			continue
+		}
 		healed := c.checkHealed(i)
 		if healed != nil {
 			c.countWork(before, healed)
@@ -87,8 +90,12 @@ func (c *checker) checkEmptied(harm *Harm, since time.Duration) {
 }
 
 func (c *checker) checkWait(fault Fault) {
+	awaited := fault.Awaited
+	if !fault.AllStopped {
+		awaited = fault.Harm.Gone[0]
+	}
 	for _, survey := range c.record.Surveys {
-		if fault.From < survey.Start && survey.End <= fault.Until && survey.namesWaitFor(fault.Harm.Gone[0]) {
+		if fault.From < survey.Start && survey.End <= fault.Until && survey.namesWaitFor(awaited) {
 			c.count("waits named")
 			return
 		}

@@ -100,6 +100,18 @@ func doctoredHealings() map[string]doctoredRecovery {
 	return cases
 }
 
+func doctoredStops() map[string]doctoredRecovery {
+	return map[string]doctoredRecovery{
+		"a group does not wait after a stop of all": {needsMajority, func(r *recovery) {
+			r.answerDuring(Fault{Nodes: []string{"n1"}, Awaited: "n1", AllStopped: true})
+		}},
+		"a voter that is late is not named": {namesTheWait, func(r *recovery) {
+			r.record.Faults[0].Awaited, r.record.Faults[0].AllStopped = "n2", true
+		}},
+		"two old disks answer": {needsMajority, func(r *recovery) { r.answerDuring(Fault{Nodes: []string{"n1", "n2", "n3"}, Beyond: true}) }},
+	}
+}
+
 func TestEveryDoctoredRecordOfHealingIsCaught(t *testing.T) {
 	cases := map[string]doctoredRecovery{
 		"a stripe becomes copies":            {neverWeaker, func(r *recovery) { r.degraded.Layouts = r.later.Layouts }},
@@ -120,6 +132,7 @@ func TestEveryDoctoredRecordOfHealingIsCaught(t *testing.T) {
 		"a crashed voter does not wait":      {needsMajority, func(r *recovery) { r.answerDuring(Fault{Nodes: []string{"n1"}, Awaited: "n1", Crashed: "n2"}) }},
 	}
 	maps.Copy(cases, doctoredHealings())
+	maps.Copy(cases, doctoredStops())
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			r := newRecovery()

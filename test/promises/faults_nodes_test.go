@@ -70,16 +70,21 @@ func (h *healingRun) crashBesideADeadVoter() {
 		h.cluster.Wipe(dead)
 		h.cluster.Restart(crashed)
 		h.hold(fault, shortOutage)
-		for deadline := time.Now().Add(probeRetryBudget); time.Now().Before(deadline); time.Sleep(surveyPoll) {
-			s := &Survey{Start: time.Since(h.epoch)}
-			s.Status, _ = h.surveyor.Status(h.t.Context()) // No answer names no one.
-			if h.file(s); s.namesWaitFor(dead) {
-				break
-			}
-		}
-		fault.Until = time.Since(h.epoch)
+		h.holdUntilNamed(fault, dead)
 		h.remove(dead)
 	})
+}
+
+// holdUntilNamed makes a fault last until `status` says that a group waits for the node, or the time for that is up.
+func (h *healingRun) holdUntilNamed(fault *Fault, node string) {
+	for deadline := time.Now().Add(probeRetryBudget); time.Now().Before(deadline); time.Sleep(surveyPoll) {
+		s := &Survey{Start: time.Since(h.epoch)}
+		s.Status, _ = h.surveyor.Status(h.t.Context()) // No answer names no one.
+		if h.file(s); s.namesWaitFor(node) {
+			break
+		}
+	}
+	fault.Until = time.Since(h.epoch)
 }
 
 func (h *healingRun) remove(node string) {

@@ -194,7 +194,7 @@ func (r *run) probe(fault Fault) {
 		}
 		// A replica that has crashed and still waits may not answer, not even for a snapshot.
 		reader, readable := door(r.patient), expectSuccess
-		if !slices.ContainsFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.withCrashed().Nodes, node) }) {
+		if fault.holdsAll(rec.Replicas) || !slices.ContainsFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.withCrashed().Nodes, node) }) {
 			reader, readable = hasty, expectRefusal
 		}
 		for path, striped := range map[string]bool{"d0/f0": rec.Protection == "erasure", "d0/f1": rec.Protection != "replicated"} {

@@ -76,6 +76,9 @@ func judge(t *testing.T, record *Record) {
 
 // shortfalls says in what ways too little succeeded, or the faults did not bite.
 func shortfalls(record *Record, verdict Verdict) (lacks []string) {
+	if slices.ContainsFunc(record.Faults, func(fault Fault) bool { return fault.AllStopped }) {
+		return stopShortfalls(verdict)
+	}
 	if record.healing() {
 		return healingShortfalls(record, verdict)
 	}

@@ -96,6 +96,10 @@ type Fault struct {
 	Replicas map[string][]string `json:",omitempty"`
 	// Crashed came back from `kill -9` while Awaited was out, so it has no vote in the groups that they share (rule 8).
 	Crashed, Awaited string `json:",omitempty"`
+	// AllStopped says that the whole cluster had stopped cleanly, so that every group of Awaited has to wait for it.
+	AllStopped bool `json:",omitempty"`
+	// Beyond says that more was lost than is covered, after the read-back. Nothing has to heal then.
+	Beyond bool `json:",omitempty"`
 	// Harm is set if the cluster has to heal afterwards.
 	Harm *Harm `json:",omitempty"`
 }
@@ -258,7 +262,12 @@ func (f Fault) withCrashed() Fault { return Fault{Nodes: append(slices.Clone(f.N
 
 // silences reports whether a group has no majority that may vote while the fault lasts.
 func (f Fault) silences(replicas []string) bool {
-	return f.takesMajority(replicas) || slices.Contains(replicas, f.Awaited) && f.withCrashed().takesMajority(replicas)
+	return f.takesMajority(replicas) || f.holdsAll(replicas) || slices.Contains(replicas, f.Awaited) && f.withCrashed().takesMajority(replicas)
+}
+
+// holdsAll reports whether all of a group's replicas stay on probation while the fault lasts.
+func (f Fault) holdsAll(replicas []string) bool {
+	return f.AllStopped && slices.Contains(replicas, f.Awaited)
 }
 
 // replicasOf returns where the namespace's replicas were during the fault.

@@ -1,0 +1,203 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/test/harness"
+)
+
+// stopTimers are the healing runs', but a voter that is merely away keeps its seat, however long a step takes.
+const stopTimers = healingTimers + " --replace-after 1h"
+
+// relapse is a group, and images that were taken of two of its voters at a clean stop.
+type relapse struct {
+	rec    *recorder
+	voters []string
+	images []harness.Image
+}
+
+// It runs beside the two runs that heal.
+func TestPromisesHoldWhileNodesStopCleanly(t *testing.T) {
+	if *recordFlag != "" {
+		return // The first test judges a record of any kind.
+	}
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{ServeArgs: strings.Fields(stopTimers + " " + *serveFlag)})
+	cluster.Tap()
+	h := &healingRun{run: runOn(t, *seedFlag, cluster), peer: cluster.Peer(), surveyor: cluster.ClientWith(client.Config{RetryBudget: time.Second})}
+	jobs := max(2, *jobsFlag/6)
+	h.startLoad(jobs)
+	stopWatching := h.startWatching()
+	defer stopWatching()
+	time.Sleep(calm)
+	var old relapse
+	// The wipe comes before any crash, since a node that has crashed need not be believed about a lost voter.
+	for _, fault := range []func(){h.stopAllAndWipe, h.restartBesideAnAbsentVoter, h.stopAllAndRemove, func() { old = h.stopAllAndReturnLate() }} {
+		// After a fault that did not heal, another would go beyond what is promised.
+		if !t.Failed() {
+			h.addKeepsake()
+			h.syncClocks()
+			fault()
+		}
+	}
+	newest, _ := h.addKeepsake()
+	h.stopLoad()
+	t.Logf("at %.1f s: wait for re-coding, and for the garbage to go", time.Since(h.epoch).Seconds())
+	h.awaitRecoding()
+	stopWatching()
+	h.awaitCollection()
+	t.Logf("at %.1f s: read back", time.Since(h.epoch).Seconds())
+	if h.readBack(); !t.Failed() {
+		h.stopAllAndGoBack(old, newest, jobs)
+	}
+	judge(t, h.record)
+}
+
+// stopShortfalls asks only for what the run's steps bring about for certain, or many times over.
+func stopShortfalls(verdict Verdict) (lacks []string) {
+	for what, least := range map[string]int{
+		"versions": 100, "fresh reads": 100, "faults": 5, "faults healed": 4, "waits named": 2, "probes for refusal": 24,
+	} {
+		if verdict.Counts[what] < least {
+			lacks = append(lacks, fmt.Sprintf("%s: %d, but %d are needed", what, verdict.Counts[what], least))
+		}
+	}
+	return lacks
+}
+
+// syncClocks keeps the IDs of single attempts from drifting into the future, since logged time stands still while a group waits.
+func (h *healingRun) syncClocks() {
+	running := h.cluster.Running()
+	d := h.direct[slices.IndexFunc(h.direct, func(d rawDoor) bool { return d.name == running[0] })]
+	for _, rec := range h.recorders {
+		harness.Eventually(h.t, "the logged time of "+rec.Name, func() error {
+			_, err := rec.syncClock(h.t.Context(), d)
+			return err
+		})
+	}
+}
+
+// restartBesideAnAbsentVoter leaves a group with no majority but the one that a proven start gives it.
+func (h *healingRun) restartBesideAnAbsentVoter() {
+	nodes := h.shuffled(h.leaderFirst(h.trio()))
+	absent, restarted := nodes[0], nodes[1]
+	h.harm(Fault{Kind: "stop and start " + restarted + " beside a voter that is away", Nodes: nodes[:1]}, func(fault *Fault) {
+		h.cluster.Kill(absent)
+		h.probe(*fault)
+		h.cluster.Stop(restarted)
+		h.cluster.Restart(restarted)
+		h.hold(fault, 0)
+		h.cluster.Restart(absent)
+	})
+}
+
+// stopAll stops the whole cluster cleanly, and afterwards starts all nodes but those that are to stay away.
+func (h *healingRun) stopAll(meanwhile func(), away ...string) {
+	nodes := h.cluster.Running()
+	h.cluster.Stop(nodes...)
+	meanwhile()
+	h.cluster.Restart(slices.DeleteFunc(nodes, func(node string) bool { return slices.Contains(away, node) })...)
+}
+
+func (h *healingRun) stopAllAndWipe() {
+	wiped := h.leaderFirst(h.trio())[:1]
+	h.harm(Fault{Kind: "stop all, and wipe a voter", Nodes: wiped, Harm: &Harm{Replaced: h.diskOf(wiped[0])}}, func(fault *Fault) {
+		h.stopAll(func() { h.cluster.Wipe(wiped...) })
+		h.hold(fault, 0)
+	})
+}
+
+func (h *healingRun) stopAllAndRemove() {
+	gone := h.shuffled(h.leaderFirst(h.trio()))[:1]
+	planned := Fault{Kind: "stop all, and remove a voter that stays away", Nodes: gone, Awaited: gone[0], AllStopped: true, Harm: &Harm{Gone: gone, Waits: true}}
+	h.harm(planned, func(fault *Fault) {
+		h.stopAll(func() { h.cluster.Wipe(gone...) }, gone...)
+		h.hold(fault, oldDiskOutage)
+		h.holdUntilNamed(fault, gone[0])
+		h.remove(gone[0])
+	})
+}
+
+// stopAllAndReturnLate also takes images of the two voters that return in time.
+func (h *healingRun) stopAllAndReturnLate() relapse {
+	old := relapse{rec: h.trio()}
+	old.voters = h.shuffled(h.leaderFirst(old.rec))
+	late := old.voters[2]
+	planned := Fault{Kind: "stop all, and start a voter late", Nodes: []string{late}, Awaited: late, AllStopped: true, Harm: &Harm{Waits: true}}
+	h.harm(planned, func(fault *Fault) {
+		h.stopAll(func() {
+			old.images = []harness.Image{h.cluster.TakeImage(old.voters[0]), h.cluster.TakeImage(old.voters[1])}
+		}, late)
+		h.hold(fault, oldDiskOutage)
+		h.holdUntilNamed(fault, late)
+		h.cluster.Restart(late)
+	})
+	return old
+}
+
+// stopAllAndGoBack puts two voters of three back to their images, and cuts off the only one that has the newest commits.
+// At first the two reach only each other, and then also their watchers and witnesses. That is more than a group can lose, so
+// it comes after the read-back, and nothing is required but that the group gives no answer.
+func (h *healingRun) stopAllAndGoBack(old relapse, newest string, jobs int) {
+	restored, holder := old.voters[:2], old.voters[2]
+	h.syncClocks()
+	// Should a seat have moved since the images, the voters of today must not answer either.
+	h.seat()
+	cut := slices.DeleteFunc(slices.Clone(old.rec.Replicas), func(node string) bool { return node == holder || slices.Contains(restored, node) })
+	cut = append(cut, holder)
+	fault := Fault{Kind: "stop all, put two voters back to images, and cut off the last", Nodes: slices.Concat(restored, cut), Begun: time.Since(h.epoch)}
+	fault.Replicas, fault.Beyond = map[string][]string{}, true
+	for _, rec := range h.recorders {
+		fault.Replicas[rec.Name] = rec.Replicas
+	}
+	h.t.Logf("%s at %.1f s: %s %v", time.Now().Format("15:04:05.000"), fault.Begun.Seconds(), fault.Kind, fault.Nodes)
+	var rejoin func()
+	h.stopAll(func() {
+		for _, image := range old.images {
+			h.cluster.Restore(image)
+		}
+		for _, node := range cut {
+			h.cutOff(node)
+		}
+		rejoin = h.cluster.Sever(h.t, restored, h.cluster.Names(restored...))
+		fault.From = time.Since(h.epoch)
+	})
+	// The load falls on this group alone, since the heads have been read.
+	var load sync.WaitGroup
+	stop := make(chan struct{})
+	for i := range 4 * jobs {
+		j := h.newJob(old.rec, i)
+		load.Go(func() { j.run(h.t.Context(), stop) })
+	}
+	gateways := append(slices.Clone(old.voters), h.shuffled(slices.DeleteFunc(h.cluster.Running(), func(node string) bool { return slices.Contains(fault.Nodes, node) }))[0])
+	h.probeThrough(gateways, old.rec, newest)
+	rejoin()
+	h.probeThrough(gateways, old.rec, newest)
+	close(stop)
+	load.Wait()
+	fault.Until = time.Since(h.epoch)
+	h.record.Faults = append(h.record.Faults, fault)
+}
+
+// probeThrough requires each gateway to refuse a write and a listing. It also asks for a file that the images lack,
+// at the last version, which the one replica that has it may serve and no other may deny.
+func (h *healingRun) probeThrough(gateways []string, rec *recorder, newest string) {
+	ctx, cancel := context.WithTimeout(h.t.Context(), clientBound+time.Second)
+	defer cancel()
+	var probes sync.WaitGroup
+	for _, endpoint := range h.cluster.Endpoints(gateways...) {
+		d := libraryDoor{h.cluster.ClientWith(client.Config{Endpoints: []string{endpoint}, RetryBudget: jobRetryBudget})}
+		w := rec.declare(Write{Changes: []Change{{Path: "probe", Content: &Content{h.random.Uint64(), 100}}}})
+		probes.Go(func() { rec.send(ctx, d, rec.newRequest(w), Call{Kind: kindWrite, Expect: expectRefusal}) })
+		probes.Go(func() { rec.list(ctx, d, 0, Call{Expect: expectRefusal}) })
+		probes.Go(func() { rec.stat(ctx, d, Call{Pin: rec.Head, Path: newest}) })
+	}
+	probes.Wait()
+}
