@@ -51,7 +51,11 @@ func fillLog(t *testing.T, keepPace bool) {
 			// The limit is checked before entries are queued, and the queue may hold a quarter as much again.
 			held := &c.host(n).stretch.held
 			wasHeld, bytes := held.Load(), c.host(n).LogBytes()
-			if stretched := wasHeld || held.Load(); bytes > limit+limit/2 && (keepPace || !stretched) {
+			most := int64(limit + limit/2)
+			if !keepPace && (wasHeld || held.Load()) {
+				most = stretchFactor*limit + limit/2
+			}
+			if bytes > most {
 				t.Fatalf("node %d has %d bytes of log", n, bytes)
 			}
 		}
@@ -68,7 +72,7 @@ func fillLog(t *testing.T, keepPace bool) {
 	}
 }
 
-func TestAStretchedLogHasALimitToo(t *testing.T) {
+func TestAStretchedLogIsStillReclaimedAndShrinksAfterwards(t *testing.T) {
 	const limit = 1 << 20
 	c := newCluster(t, 1, Config{MaxLogBytes: limit})
 	c.found(1, 1)

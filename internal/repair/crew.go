@@ -46,6 +46,8 @@ type task struct {
 	// job is nil if there is no place for it.
 	job     *repairpb.Job
 	outcome *repairpb.Outcome
+	// refused says that some store has failed to write it.
+	refused bool
 }
 
 // enlist makes tasks of the needs that have somewhere to go.
@@ -75,11 +77,7 @@ func (c *crew) enlist(needs []*pb.Need) {
 
 func (c *crew) run(ctx context.Context) {
 	if len(c.tasks) > 0 {
-		if err := c.rounds(ctx); err != nil {
-			c.tally.fail(len(c.tasks), err)
-		} else {
-			c.tally.postponed = len(c.tasks)
-		}
+		c.countLeft(c.rounds(ctx))
 	}
 	// Those packs count as failures either way, and so are looked at again.
 	if err := c.salvage(ctx, c.group, c.unread); err != nil {
@@ -87,7 +85,21 @@ func (c *crew) run(ctx context.Context) {
 	}
 }
 
-// rounds returns no error if the tasks that are left have only missed their turn.
+// countLeft tells the tasks that were never begun from those that have failed.
+func (c *crew) countLeft(err error) {
+	for _, t := range c.tasks {
+		switch {
+		case err != nil:
+			c.tally.fail(1, err)
+		case t.refused:
+			c.tally.fail(1, errs.New(errs.Unavailable, "stores %v could not write their shards", c.shunned))
+		default:
+			c.tally.postponed++
+		}
+	}
+}
+
+// rounds returns no error if it has only run out of rounds, or been called off.
 func (c *crew) rounds(ctx context.Context) error {
 	ns := c.namespace(c.group)
 	if ns == nil {
@@ -208,8 +220,11 @@ func (c *crew) sort() (stored []*task) {
 		}
 		return true
 	})
-	if len(elsewhere) > 0 {
+	if kept := len(c.tasks); len(elsewhere) > 0 {
 		c.enlist(elsewhere)
+		for _, t := range c.tasks[kept:] {
+			t.refused = true
+		}
 	}
 	return stored
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/transport"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/repairpb"
 )
 
 func TestRepairGoesOnWhileUploadsHoldAllTheRoomForStaging(t *testing.T) {
@@ -59,5 +60,19 @@ func TestACrewStopsWaitingForAStoreOnceItIsMarkedDown(t *testing.T) {
 	r.update(firstStore, &clusterpb.UpdateNode{Down: new(true)})
 	if err := <-failed; !errors.Is(err, context.Canceled) {
 		t.Errorf("the call ended with %v, and not because it was given up", err)
+	}
+}
+
+func TestAJobThatAStoreFailedIsAFailureAndOneThatWasNeverBegunIsNot(t *testing.T) {
+	r := newRig(t, 7)
+	ns := r.create("tiles", stripe(2, 2), 1)
+	p := newPlanner(r.config(leaderNode))
+	defer p.leases.Close()
+	c, need := &crew{planner: p, group: ns.Id}, &pb.Need{Pack: r.packOf(ns, "0"), Shards: []uint32{0}, Rank: 1}
+	c.enlist([]*pb.Need{need, need, need})
+	c.tasks[0].outcome = &repairpb.Outcome{Kind: repairpb.Outcome_KIND_UNWRITTEN, Store: c.tasks[0].job.Shards[0].Node}
+	c.sort()
+	if c.countLeft(nil); len(c.tasks) != 3 || c.tally.failed != 1 || c.tally.postponed != 2 {
+		t.Errorf("%d tasks are left, and count as %+v", len(c.tasks), c.tally)
 	}
 }

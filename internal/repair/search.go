@@ -150,7 +150,7 @@ func (s *search) takeTally(p *pass, t tally, now time.Time) (stuck bool) {
 	if p.pages--; p.pages > 0 || !p.scanned {
 		return false
 	}
-	stuck = p.tally.made+p.tally.postponed == 0 && p.tally.failed > 0 && p.retry.gap > 0
+	stuck = p.tally.made == 0 && p.tally.failed > 0 && p.retry.gap > 0
 	next := &pass{rank: p.rank, retry: p.retry}
 	if p.tally.made > 0 {
 		// A pack that has been seen to may have another need now, however the rest of the pass went.

@@ -148,6 +148,17 @@ func TestAPassThatOnlyWaitedForItsTurnDoesNotRest(t *testing.T) {
 	}
 }
 
+func TestJobsThatWaitForTheirTurnHideNoFailureBesideThem(t *testing.T) {
+	s, mixed := newStory(), tally{postponed: 1, failed: 1, cause: errors.New("no place")}
+	s.counts(&pb.Inspection{Counts: map[uint32]uint64{2: 2}})
+	s.finishes(mixed)
+	s.now = s.now.Add(firstRetry)
+	p := s.mostUrgent(s.now)
+	if p.pages, p.scanned = 1, true; !s.takeTally(p, mixed, s.now) {
+		t.Error("the failure is not told of")
+	}
+}
+
 func TestAPackThatKeepsFailingDoesNotHideTheNextNeedOfOneThatWasSeenTo(t *testing.T) {
 	s := newStory()
 	s.counts(&pb.Inspection{Counts: map[uint32]uint64{0: 2}})
