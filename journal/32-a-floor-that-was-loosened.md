@@ -35,3 +35,12 @@ uploads and of upkeep, which it never added. But that can only fail a good run, 
 The floor is the first one again, and the other two figures are only printed. Seven doctored records pin it down. Two of them fail with the checker of 686a06e,
 and five without its cap. Following each shard from its upload through expiry to its erasure was considered only on paper. If the figure
 falls short again, keep the record, and suspect the collector first.
+
+## Two more changes to tests
+
+**Rot that nobody had found yet.** One of 24 recorded runs failed (seed 7302), on `clean-audit`, with no wrong answer. Its last fault had flipped bits in a store that is scrubbed every 8 s. Five seconds later the cluster knew of no
+damage, so the run went on to its audits at rest, and those met a shard that scrubbing had just found; it was rebuilt 3.7 s later. The test took "whole as far as is known" for "whole". The first verdict on healing stands as it was, and the
+fault now also waits for whole passes of the scrub, which a new counter shows, and for the cluster to be whole again. That makes the run about 20 s longer, under the same load.
+
+**Further runs of the ordeal's load.** When a test outlasts its load, runs of 15 s follow, each with 200 namespaces of its own. With the full preload one test had over 11,000 namespaces after 25 minutes, every step took longer than the last, and we
+stopped it before it met the cluster's limit of 15,000. Those runs are now stretched like the first; nothing changes for `make test`. The test then passed in 14 minutes.

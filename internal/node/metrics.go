@@ -62,6 +62,9 @@ func newMetrics(current *atomic.Pointer[running]) http.Handler {
 			Name: "varve_scrubbed_bytes_total", Help: "Bytes of shards that this node has read and checked by scrubbing.",
 		}, upkept(func(f upkeep.Figures) float64 { return float64(f.ScrubbedBytes) })),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "varve_scrub_passes_total", Help: "Times that scrubbing has reached the last of this node's shards.",
+		}, upkept(func(f upkeep.Figures) float64 { return float64(f.ScrubPasses) })),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_shard_faults_total", Help: "Shards that this node's store has found missing, corrupt or cut short.",
 		}, upkept(func(f upkeep.Figures) float64 { return float64(f.Faults) })),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{

@@ -104,6 +104,7 @@ func (sc *scrubber) step(ctx context.Context, elapsed time.Duration) error {
 		if !more {
 			if sc.credit = 0; over {
 				sc.next, sc.used, sc.weighedAt = block.ShardName{}, 0, -sc.every
+				sc.scrubPasses.Add(1)
 			}
 			break
 		}

@@ -70,7 +70,7 @@ type Store struct {
 	reads    chan func()
 	readers  sync.WaitGroup
 
-	scrubbedBytes atomic.Int64
+	scrubbedBytes, scrubPasses atomic.Int64
 
 	// A stream holds a place in `uploads` or `downloads` for its whole life, but a turn only while it
 	// waits for the disk, so that a sender that has stalled holds up no other.

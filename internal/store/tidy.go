@@ -174,14 +174,14 @@ type Usage struct {
 	RewrittenBytes int64
 	// SegmentBytes is the size of all segments, and WasteBytes the part of it that holds no shard.
 	SegmentBytes, WasteBytes int64
-	// ScrubbedBytes were read and checked.
-	ScrubbedBytes int64
+	// ScrubbedBytes were read and checked, and ScrubPasses have reached the last shard, since the store was opened.
+	ScrubbedBytes, ScrubPasses int64
 }
 
 // Usage is cheap, and waits for no disk.
 func (s *Store) Usage() Usage {
 	u := Usage{PurgedBytes: s.trash.purgedBytes.Load(), RewrittenBytes: s.tidier.rewrittenBytes.Load()}
-	u.ScrubbedBytes = s.scrubbedBytes.Load()
+	u.ScrubbedBytes, u.ScrubPasses = s.scrubbedBytes.Load(), s.scrubPasses.Load()
 	for _, a := range s.disk.accounts.all() {
 		u.SegmentBytes += a.fileBytes
 		u.WasteBytes += a.wasteBytes()

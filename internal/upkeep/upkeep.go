@@ -108,8 +108,8 @@ type Figures struct {
 	// CollectedBytes counts the bytes of shards purged, and RewrittenBytes those of blocks moved, of which
 	// RecodedBytes went from copies to stripes.
 	CollectedBytes, RewrittenBytes, RecodedBytes uint64
-	// ScrubbedBytes were read by scrubbing, and Faults counts the shards that the store has found unsound.
-	ScrubbedBytes, Faults uint64
+	// ScrubbedBytes were read by scrubbing, which has ended ScrubPasses, and Faults counts the shards that the store has found unsound.
+	ScrubbedBytes, ScrubPasses, Faults uint64
 	// Overdue is the age of the oldest work that is due on this node and not done, expiry included.
 	Overdue time.Duration
 }
@@ -117,7 +117,9 @@ type Figures struct {
 // Figures is safe to call at any time.
 func (u *Upkeep) Figures() (f Figures) {
 	if c := u.collector; c != nil {
-		f.CollectedBytes, f.ScrubbedBytes, f.Faults = c.collectedBytes.Load(), uint64(c.Store.Usage().ScrubbedBytes), c.faults.Load()
+		usage := c.Store.Usage()
+		f.CollectedBytes, f.Faults = c.collectedBytes.Load(), c.faults.Load()
+		f.ScrubbedBytes, f.ScrubPasses = uint64(usage.ScrubbedBytes), uint64(usage.ScrubPasses)
 		f.Overdue = max(c.verdictsDue.age(), c.deletionsDue.age(), c.trashDue.age(), c.Store.Overdue(c.TrashFor))
 	}
 	if r := u.rewriter; r != nil {

@@ -85,6 +85,8 @@ func (h *healingRun) diskOf(node string) Holder {
 	return Holder{Node: node, Disk: (&Survey{Status: status}).node(node).Incarnation}
 }
 
+const metricScrubPasses = "varve_scrub_passes_total"
+
 // rotShards flips bits all over a running store, and in one copy that no one reads. Another node is cut off meanwhile.
 func (h *healingRun) rotShards() {
 	path, content := h.addKeepsake()
@@ -97,6 +99,7 @@ func (h *healingRun) rotShards() {
 	// If the node that is cut off had a copy too, its repair would read the rotten one.
 	other := h.shuffled(h.cluster.Names(rotten.Node, layout.Shards[1].Node, layout.Shards[2].Node))[:1]
 	h.seat()
+	var passes float64
 	h.harm(Fault{Kind: "flip bits in the shards of " + rotten.Node + " and cut off", Nodes: other, Harm: &Harm{Rotten: rotten}}, func(fault *Fault) {
 		h.cluster.Pause(rotten.Node)
 		found := 0
@@ -108,7 +111,19 @@ func (h *healingRun) rotShards() {
 		}
 		defer h.cutOff(fault.Nodes[0])()
 		h.hold(fault, shortOutage)
+		passes = h.cluster.NodeMetric(rotten.Node, metricScrubPasses)
 	})
+	// The cluster may be whole as far as it knows, and still have rot to find: the rest of this pass and all of the
+	// next find it, and by the end of a third it has long been reported. That too must be mended.
+	harness.Eventually(h.t, rotten.Node+" to have scrubbed every shard", func() error {
+		if now := h.cluster.NodeMetric(rotten.Node, metricScrubPasses); now < passes+3 {
+			return fmt.Errorf("it has ended %v passes since", now-passes)
+		}
+		return nil
+	})
+	if fault := &h.record.Faults[len(h.record.Faults)-1]; !h.t.Failed() {
+		h.awaitWhole(fault, time.Since(h.epoch))
+	}
 }
 
 // damageLogs crashes a leader, flips bits in its log and tables, and cuts its files of shards short.

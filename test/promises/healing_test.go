@@ -111,8 +111,13 @@ func (h *healingRun) harm(planned Fault, do func(*Fault)) {
 		h.vacancies = append(h.vacancies, h.record.Zones[node])
 	}
 	h.probe(Fault{})
+	h.awaitWhole(fault, fault.Harm.Ended)
+}
+
+// awaitWhole gives the cluster healBound, from some time of the run.
+func (h *healingRun) awaitWhole(fault *Fault, from time.Duration) {
 	for what := h.examine(fault.Harm); what != ""; what = h.examine(fault.Harm) {
-		if time.Since(h.epoch) > fault.Harm.Ended+healBound {
+		if time.Since(h.epoch) > from+healBound {
 			h.t.Errorf("%s did not heal: %s", fault.Kind, what)
 			return
 		}
