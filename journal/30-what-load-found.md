@@ -45,3 +45,10 @@ pass for a share waits behind everything else in the cluster. So the least urgen
 
 **And then they rested.** The same test passed on the next run, but we caught it standing still for over two minutes with 76 packs degraded. Their jobs had twice missed their turn at the busiest store. That counted as a fruitless pass, which rests four
 times as long as it took, and it healed when that rest ended. Jobs that were never begun have cost nothing, so they are now only postponed, and are sent again at once.
+
+**All 23 with the full preload.** Each ran on a machine of eight cores, at half of the lowest load that failed to hold there (0.05 or 0.1), with `-ordeal.stretch` from 8 to 20, chosen beforehand for slower machines. The one of damaged logs
+ran on the 32-core machine instead, beside the two that had failed, with the settings under which they had failed. All passed, and no answer was wrong; one had to be stopped and begun again (journal 32). After three nodes of a zone were destroyed,
+full protection took 63 s, and 197 s after three more; 1,619,885 files of 21,860 versions read back. They ran at 8dc104a, those of old disks at 3700507, and two at 09b26f7.
+
+They judge answers and not latency, and the p99 over a run with faults was up to 22 s. One had 187 s. Its disk had come within 4 GiB of the reserve, where stores empty their trash at once and rewrite segments harder; we take that to have used up
+the processor, but did not profile it. Nothing was refused.
