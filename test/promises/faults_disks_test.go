@@ -122,7 +122,7 @@ func (h *healingRun) rotShards() {
 		return nil
 	})
 	if fault := &h.record.Faults[len(h.record.Faults)-1]; !h.t.Failed() {
-		h.awaitWhole(fault, time.Since(h.epoch))
+		h.awaitWhole(fault)
 	}
 }
 

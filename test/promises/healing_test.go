@@ -111,13 +111,13 @@ func (h *healingRun) harm(planned Fault, do func(*Fault)) {
 		h.vacancies = append(h.vacancies, h.record.Zones[node])
 	}
 	h.probe(Fault{})
-	h.awaitWhole(fault, fault.Harm.Ended)
+	h.awaitWhole(fault)
 }
 
-// awaitWhole gives the cluster healBound, from some time of the run.
-func (h *healingRun) awaitWhole(fault *Fault, from time.Duration) {
+// awaitWhole gives the cluster healBound from the fault's end.
+func (h *healingRun) awaitWhole(fault *Fault) {
 	for what := h.examine(fault.Harm); what != ""; what = h.examine(fault.Harm) {
-		if time.Since(h.epoch) > from+healBound {
+		if time.Since(h.epoch) > fault.Harm.Ended+healBound {
 			h.t.Errorf("%s did not heal: %s", fault.Kind, what)
 			return
 		}
