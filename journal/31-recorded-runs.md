@@ -82,6 +82,10 @@ be silent, or have gone back too. In a cluster of three that is every disk. `run
 A second review showed one more, with a single image. A run may found a new namespace's replica with no probation, and so with no record. The image of the stop before it made that replica anew,
 and did without a wiped voter on the strength of that stop: the head was 1 after commit 3. The excuse now holds only for replicas that were on the disk, as acquittal always did. The model has no founding, and could not have found it.
 
+A unit test then failed once in `make test`, with a start "proven" beside a witness that could not save. Under stress it failed often, and each time the stop had named only the other witness. A stop asked each node once, and its call to one that had
+just restarted failed at once, as if that node were away. So the proof was sound, but a rolling restart could lose witnesses for no reason. A stop now tries five times in 200 ms, and the test is unchanged. With 96 copies of the package's tests on eight cores, others
+failed too, by stops that went unseen within their second; we reran with 24 copies, which all passed.
+
 ## What is left
 
 - A proven start makes a replica that it had not made before its stop on full probation, since another run may have made it with no record. If another founder is dead by then, the group waits.

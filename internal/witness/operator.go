@@ -23,6 +23,9 @@ const (
 // answerTime is how long a node that is silent may hold up an operator, or a stop.
 const answerTime = time.Second
 
+// callTries outlast the first two back-offs of a link, and cost a stop little if the peer is dead.
+const callTries = 5
+
 // Excuse takes the operator's word that an incarnation is gone for good straight to the nodes of the root's
 // replicas, since the root may be the very group that waits for it. They keep it in memory only, so call it before
 // each attempt to have the root record it.
@@ -95,7 +98,12 @@ func callAll(
 	responses := map[transport.Peer][]byte{}
 	for _, peer := range peers {
 		calls.Go(func() {
-			if response, err := net.Call(ctx, peer, transport.Control, kind, request(peer)); err == nil {
+			// The first call to a node that has just restarted may go down its old link.
+			response, err := net.Call(ctx, peer, transport.Control, kind, request(peer))
+			for try := 1; err != nil && try < callTries && pause(ctx, lookEvery/4); try++ {
+				response, err = net.Call(ctx, peer, transport.Control, kind, request(peer))
+			}
+			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				responses[peer] = response
