@@ -86,10 +86,14 @@ A unit test then failed once in `make test`, with a start "proven" beside a witn
 just restarted failed at once, as if that node were away. So the proof was sound, but a rolling restart could lose witnesses for no reason. A stop now tries five times in 200 ms, and the test is unchanged. With 96 copies of the package's tests on eight cores, others
 failed too, by stops that went unseen within their second; we reran with 24 copies, which all passed.
 
+**We had then made it wait too much,** and an older test, which nobody had run since, said so: a voter that stays stopped while the logs are cut, and two voters that both restart cleanly while the third is away, all waited for the third.
+We changed the system and not that test. The index of the last change of members is now stored, so a cut log says that there was none. And a fellow voter that has restarted counts if its own start is proven. That gives a little back:
+two disks that go back are believed if *both* their later runs were hidden from most of their witnesses. In entry 23 one such disk was enough. The model does not have this rule.
+
 ## What is left
 
 - A proven start makes a replica that it had not made before its stop on full probation, since another run may have made it with no record. If another founder is dead by then, the group waits.
 - A voter whose disk fails or hangs cannot save a run, and its groups go on without that. It may later forget the run, but only by a crash, after which its word does not count.
-- A voter that stays stopped until its fellows have cut their logs past its own is not acquitted, and does without no lost voter.
+- A voter that stays stopped through a change of members, and until its fellows have cut their logs past its own is not acquitted, and does without no lost voter.
 - A store's run may be known to one neighbour only, while the root is down. If that disk is lost too, a newer disk that is put back is not checked until the slow roll call of all stores.
 - The model has one group, one change of members that all learn of at once, and no shards. The rest rests on argument and on tests.

@@ -14,8 +14,8 @@ import (
 // ends probation only once the nodes of the voters that answered have recorded it, and those are a majority without it.
 // A later run finds one of them in any majority of those voters, provided that it has not forgotten.
 //
-// A replica whose start is proven is therefore acquitted as soon as such a majority has run ever since the stop, has
-// recorded this run, and has shown no other. It then needs no term and no floor.
+// A replica whose start is proven is therefore acquitted as soon as such a majority has run ever since the stop (or has
+// a proven start of its own), has recorded this run, and has shown no other. It then needs no term and no floor.
 //
 // The voters may have changed since the stop, so the majority must be one of every set that the group has had.
 
@@ -32,6 +32,8 @@ type Records interface {
 	Proven() bool
 	// Vouches reports that a node saw that stop, has run ever since, and has this run on its disk.
 	Vouches(transport.Peer) bool
+	// Stands reports that a node which has restarted is firsthand, and that its own start is proven.
+	Stands(transport.Peer) bool
 
 	// Forgoes reports that a voter is lost, and that the last stop is certain enough to do without it.
 	Forgoes(Absence) bool
@@ -78,7 +80,8 @@ func (r *replica) acquit() bool {
 		return false
 	}
 	// The voters' records are read first, since what comes with them may spoil the proof.
-	if !r.mostAgree((*records).Vouches) || !(*records).Proven() {
+	believed := func(peer transport.Peer) bool { return (*records).Vouches(peer) || (*records).Stands(peer) }
+	if !r.mostAgree(believed) || !(*records).Proven() {
 		return false
 	}
 	r.inquiry, r.floor, r.silentTicks = nil, position{}, 0
@@ -139,6 +142,9 @@ func (r *replica) changesSince(probe *consensuspb.Probe) *consensuspb.Changes {
 	since, changes := probe.Applied, r.pendingChanges()
 	if term, err := r.entries.Term(probe.LastIndex); err == nil && term == probe.LastTerm {
 		since = probe.LastIndex
+	}
+	if r.seen.ChangedAt <= since {
+		return changes // However much of the log has been cut.
 	}
 	for index := since + 1; index <= r.seen.Index; index++ {
 		if index-since > maxSearchedEntries {

@@ -16,6 +16,8 @@ type register struct {
 	restarted, crashed [6]atomic.Bool
 	lost               [6]atomic.Bool
 	proven             atomic.Bool
+	// standing have proven starts of their own.
+	standing [6]atomic.Bool
 }
 
 func (r *register) Recorded(peer transport.Peer) bool { return r.recorded[peer.Node].Load() }
@@ -24,6 +26,10 @@ func (r *register) Proven() bool { return r.proven.Load() }
 
 func (r *register) Vouches(peer transport.Peer) bool {
 	return r.Firsthand(peer) && !r.restarted[peer.Node].Load()
+}
+
+func (r *register) Stands(peer transport.Peer) bool {
+	return r.Firsthand(peer) && r.standing[peer.Node].Load()
 }
 
 func (r *register) Firsthand(peer transport.Peer) bool {
@@ -141,6 +147,17 @@ func TestAVoterThatHasRestartedAcquitsNobodyAndOneThatHasCrashedExcusesNobody(t 
 	s.commit(1, 3, 0)
 }
 
+func TestAVoterThatHasRestartedAcquitsOnlyOnceItsOwnStartIsProven(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.stop(3)
+	records := s.restartWithRecords(2)
+	records.restarted[1].Store(true)
+	records.prove(1)
+	s.staysOnProbation(2, "nobody has vouched for node 1's disk")
+	records.standing[1].Store(true)
+	s.commit(1, 3, 0)
+}
+
 // promote makes a node a voter of group 1.
 func (s *stage) promote(n int) {
 	s.change((*Host).AddLearner, 1, id(n))
@@ -167,7 +184,10 @@ func TestAVoterThatNeedNotHaveRecordedAnotherRunAcquitsNobodyAndExcusesNobody(t 
 			return 3
 		},
 		"its log cannot say whether it has": func(s *stage) int {
-			had := s.status(3, 1).Applied
+			s.promote(4)
+			s.change((*Host).Remove, 1, id(4))
+			s.change((*Host).AddLearner, 1, NewReplicaID(id(4).Peer(), 2))
+			had := s.status(1, 1).Applied
 			s.eventually("the log is truncated", func() bool {
 				s.commit(1, 32, 2<<10)
 				return s.host(3).log.State(1).BaseIndex > had+64

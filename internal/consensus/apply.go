@@ -113,7 +113,7 @@ func (r *replica) applyBatch(o *outcome) error {
 	o.rows = &consensuspb.Applied{
 		Replica: uint64(r.id), Index: last.GetIndex(), Term: last.GetTerm(), Voters: r.rows.Voters, Learners: r.rows.Learners,
 	}
-	o.rows.Departed = r.rows.Departed
+	o.rows.Departed, o.rows.ChangedAt = r.rows.Departed, r.rows.ChangedAt
 	o.results = make([]any, len(o.entries))
 	for i, e := range o.entries {
 		if err := batch.Err(); err != nil {

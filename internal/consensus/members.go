@@ -104,6 +104,7 @@ func (o *outcome) changeMembers(e *raftpb.Entry) (changed, error) {
 		return changed{}, fmt.Errorf("entry %d is no change of members that this version knows", e.GetIndex())
 	}
 	rows, id := o.rows, change.GetNodeId()
+	rows.ChangedAt = e.GetIndex()
 	isVoter, isLearner := slices.Contains(rows.Voters, id), slices.Contains(rows.Learners, id)
 	switch kind := change.GetType(); {
 	case kind == raftpb.ConfChangeAddLearnerNode && !isVoter && !isLearner:

@@ -28,6 +28,8 @@ type testimony struct {
 	// saved says that its disk has had this run, and recorded that it has at least tried. Its groups cannot wait for
 	// a disk that has failed or hangs; such a node stops cleanly only if it can save, and else is on probation itself.
 	saved, recorded bool
+	// proven and pending are the standing of its own start, as it last said.
+	proven, pending bool
 	// current says that it has this run on its disk, and is not known to have restarted since.
 	current bool
 }
@@ -36,6 +38,8 @@ type testimony struct {
 func (w *Witness) takeTestimony(peer transport.Peer, memory *pb.Memory) {
 	known := w.witnessAt(peer)
 	known.lastRun, known.current = memory.LastRun, memory.LastRun == w.run && memory.Saved
+	w.heard = w.heard || memory.Proven && !known.proven
+	known.proven, known.pending = memory.Proven, memory.Pending
 	known.restarted = memory.OwnRun != w.sawStop[peer]
 	known.vouches = known.vouches || known.current && !known.restarted
 	if memory.LastRun != w.run {
@@ -96,6 +100,14 @@ func (w *Witness) Vouches(peer transport.Peer) bool {
 	return w.witnessAt(peer).vouches
 }
 
+// Stands is that of consensus.Records.
+func (w *Witness) Stands(peer transport.Peer) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	known := w.witnessAt(peer)
+	return known.firsthand && known.current && known.proven
+}
+
 // Firsthand is that of consensus.Records.
 func (w *Witness) Firsthand(peer transport.Peer) bool {
 	w.mu.Lock()
@@ -134,6 +146,7 @@ func (w *Witness) receive(entry *pb.Entry, visit *pb.Visit, reply transport.Repl
 		memory := &pb.Memory{
 			Mark: entry.Mark, LastRun: entry.Run, Saved: saved, Unsavable: !saved && (w.unsavable || hung),
 			Firsthand: entry.Firsthand, Leaving: w.stopping, OwnRun: w.run,
+			Proven: w.standing == Proven && !w.Newborn, Pending: w.standing == Pending,
 		}
 		return func() { reply(memory, nil) }
 	}

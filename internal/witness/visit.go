@@ -108,7 +108,7 @@ func (w *Witness) visitAll() {
 	undecided := w.standing == Pending || !w.overtaken && !w.uncontested()
 	for peer, known := range w.witnesses {
 		follows := known.watches || known.ofStop && known.kept.GetRun() != w.run
-		news := !known.current || follows && w.synced != nil && !sameMark(known.kept, w.synced)
+		news := !known.current || known.fellow && known.pending && w.standing != Unproven || follows && w.synced != nil && !sameMark(known.kept, w.synced)
 		// A mark may be old, and the root unable to change it.
 		vital := known.watches || known.ofStop && undecided || known.neighbour && !w.mayStore()
 		needed := known.wanted || !w.gone(m, peer) && (vital || !m.Node(peer.Node).GetDown())

@@ -10,8 +10,9 @@
 //   - A replica on probation waits for the other voters, but for those that are excused (excuse.go, operator.go).
 //
 // It promises that a disk which has kept all that it synced is never found behind, and that no replica skips
-// probation if another run has voted for it since the disk's stop, however many other disks have gone back.
-// model/runs.pml checks the second. To do without a voter that is lost, it does believe others' clean stops.
+// probation if another run has voted for it since the disk's stop, unless a fellow voter's disk has gone back too
+// and both runs were hidden from most of their witnesses. model/runs.pml checks the second, for voters that have not restarted.
+// To do without a voter that is lost, it does believe others' clean stops.
 package witness
 
 import (

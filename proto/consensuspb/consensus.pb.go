@@ -665,7 +665,9 @@ type Applied struct {
 	Voters   []uint64               `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners []uint64               `protobuf:"fixed64,5,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// The voter that the last change of members removed, if it did that.
-	Departed      uint64 `protobuf:"fixed64,15,opt,name=departed,proto3" json:"departed,omitempty"`
+	Departed uint64 `protobuf:"fixed64,15,opt,name=departed,proto3" json:"departed,omitempty"`
+	// The last entry that asked for a change of members, or 0.
+	ChangedAt     uint64 `protobuf:"varint,16,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +740,13 @@ func (x *Applied) GetLearners() []uint64 {
 func (x *Applied) GetDeparted() uint64 {
 	if x != nil {
 		return x.Departed
+	}
+	return 0
+}
+
+func (x *Applied) GetChangedAt() uint64 {
+	if x != nil {
+		return x.ChangedAt
 	}
 	return 0
 }
@@ -1329,14 +1338,16 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x9d\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xbc\x01\n" +
 	"\aApplied\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x05 \x03(\x06R\blearners\x12\x1a\n" +
-	"\bdeparted\x18\x0f \x01(\x06R\bdeparted\"\b\n" +
+	"\bdeparted\x18\x0f \x01(\x06R\bdeparted\x12\x1d\n" +
+	"\n" +
+	"changed_at\x18\x10 \x01(\x04R\tchangedAt\"\b\n" +
 	"\x06Paired\"\n" +
 	"\n" +
 	"\bDisputed\"k\n" +

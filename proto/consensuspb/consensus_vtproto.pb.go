@@ -224,6 +224,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.Departed = m.Departed
+	r.ChangedAt = m.ChangedAt
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1030,6 +1031,13 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Departed != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Departed))
@@ -1763,6 +1771,9 @@ func (m *Applied) SizeVT() (n int) {
 	}
 	if m.Departed != 0 {
 		n += 9
+	}
+	if m.ChangedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3621,6 +3632,25 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Departed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedAt", wireType)
+			}
+			m.ChangedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -580,7 +580,10 @@ type Memory struct {
 	Firsthand bool `protobuf:"varint,6,opt,name=firsthand,proto3" json:"firsthand,omitempty"`
 	Leaving   bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The run of the witness itself.
-	OwnRun        uint64 `protobuf:"fixed64,8,opt,name=own_run,json=ownRun,proto3" json:"own_run,omitempty"`
+	OwnRun uint64 `protobuf:"fixed64,8,opt,name=own_run,json=ownRun,proto3" json:"own_run,omitempty"`
+	// The witness's own start is proven, or may yet be.
+	Proven        bool `protobuf:"varint,9,opt,name=proven,proto3" json:"proven,omitempty"`
+	Pending       bool `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +665,20 @@ func (x *Memory) GetOwnRun() uint64 {
 		return x.OwnRun
 	}
 	return 0
+}
+
+func (x *Memory) GetProven() bool {
+	if x != nil {
+		return x.Proven
+	}
+	return false
+}
+
+func (x *Memory) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 // Waits answers the question what a node is waiting for.
@@ -829,7 +846,7 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06record\x18\x06 \x01(\bR\x06record\x12\x19\n" +
 	"\blast_run\x18\a \x01(\x06R\alastRun\x12\x18\n" +
-	"\aleaving\x18\b \x01(\bR\aleavingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd7\x01\n" +
+	"\aleaving\x18\b \x01(\bR\aleavingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x89\x02\n" +
 	"\x06Memory\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x19\n" +
 	"\blast_run\x18\x03 \x01(\x06R\alastRun\x12\x14\n" +
@@ -837,7 +854,10 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\tunsavable\x18\x05 \x01(\bR\tunsavable\x12\x1c\n" +
 	"\tfirsthand\x18\x06 \x01(\bR\tfirsthand\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x17\n" +
-	"\aown_run\x18\b \x01(\x06R\x06ownRunJ\x04\b\x02\x10\x03\"H\n" +
+	"\aown_run\x18\b \x01(\x06R\x06ownRun\x12\x16\n" +
+	"\x06proven\x18\t \x01(\bR\x06proven\x12\x18\n" +
+	"\apending\x18\n" +
+	" \x01(\bR\apendingJ\x04\b\x02\x10\x03\"H\n" +
 	"\x05Waits\x12)\n" +
 	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\x12\x14\n" +
 	"\x05clean\x18\x02 \x01(\bR\x05clean\"\x8e\x01\n" +
