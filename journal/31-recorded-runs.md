@@ -88,7 +88,8 @@ failed too, by stops that went unseen within their second; we reran with 24 copi
 
 **We had then made it wait too much,** and an older test, which nobody had run since, said so: a voter that stays stopped while the logs are cut, and two voters that both restart cleanly while the third is away, all waited for the third.
 We changed the system and not that test. The index of the last change of members is now stored, so a cut log says that there was none. And a fellow voter that has restarted counts if its own start is proven. That gives a little back:
-two disks that go back are believed if *both* their later runs were hidden from most of their witnesses. In entry 23 one such disk was enough. The model does not have this rule.
+two disks that go back are believed if *both* their later runs were hidden from most of their witnesses. In entry 23 one such disk was enough. A review added that the proof must be of the very run that answered first. The model does not have this rule, and only the older test
+reaches it with real witnesses. The stored index has no new format number, since no data of an earlier build is supported yet.
 
 ## What is left
 

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type testimony struct {
 	saved, recorded bool
 	// proven and pending are the standing of its own start, as it last said.
 	proven, pending bool
+	// firstRun is the run of its own that first answered. The proof of a later one says nothing of what that knew.
+	firstRun uint64
 	// current says that it has this run on its disk, and is not known to have restarted since.
 	current bool
 }
@@ -38,8 +41,10 @@ type testimony struct {
 func (w *Witness) takeTestimony(peer transport.Peer, memory *pb.Memory) {
 	known := w.witnessAt(peer)
 	known.lastRun, known.current = memory.LastRun, memory.LastRun == w.run && memory.Saved
-	w.heard = w.heard || memory.Proven && !known.proven
-	known.proven, known.pending = memory.Proven, memory.Pending
+	known.firstRun = cmp.Or(known.firstRun, memory.OwnRun)
+	proven := memory.Proven && memory.OwnRun == known.firstRun
+	w.heard = w.heard || proven && !known.proven
+	known.proven, known.pending = proven, memory.Pending
 	known.restarted = memory.OwnRun != w.sawStop[peer]
 	known.vouches = known.vouches || known.current && !known.restarted
 	if memory.LastRun != w.run {
