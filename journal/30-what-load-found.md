@@ -52,3 +52,6 @@ full protection took 63 s, and 197 s after three more; 1,619,885 files of 21,860
 
 They judge answers and not latency, and the p99 over a run with faults was up to 22 s. One had 187 s. Its disk had come within 4 GiB of the reserve, where stores empty their trash at once and rewrite segments harder; we take that to have used up
 the processor, but did not profile it. Nothing was refused.
+
+**Open: a forgotten shard that was not mended.** In one `make test` at d4042ee, `TestAStoresDamagedFilesAreMendedUnasked` (a stopped store, flipped bits) failed. The store had rebuilt its index and found a segment damaged, and 90 s later a row still
+named a shard that it did not list. No data was lost, but a pack stayed short of a shard. The cause is not known, nor whether it is new.
