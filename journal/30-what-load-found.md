@@ -53,5 +53,9 @@ full protection took 63 s, and 197 s after three more; 1,619,885 files of 21,860
 They judge answers and not latency, and the p99 over a run with faults was up to 22 s. One had 187 s. Its disk had come within 4 GiB of the reserve, where stores empty their trash at once and rewrite segments harder; we take that to have used up
 the processor, but did not profile it. Nothing was refused.
 
-**Open: a forgotten shard that was not mended.** In one `make test` at d4042ee, `TestAStoresDamagedFilesAreMendedUnasked` (a stopped store, flipped bits) failed. The store had rebuilt its index and found a segment damaged, and 90 s later a row still
-named a shard that it did not list. No data was lost, but a pack stayed short of a shard. The cause is not known, nor whether it is new.
+**A forgotten shard that was not mended.** In one `make test` at d4042ee, `TestAStoresDamagedFilesAreMendedUnasked` (a stopped store, flipped bits) failed: 90 s after the start a row still
+named a shard that the store did not list. We suspected that day's changes to repair, and were wrong. The log had the clue: the store had eight large files, all spoiled, and reported seven.
+That fits one flip in the eighth's record in the log, and another in its file's header. The start adopted only files whose header it could read, so this one got no row. Scrubbing walks the rows and
+never saw it, and the roll call asked only whether the file existed. The pack stayed short of a shard with nobody knowing, and the file would never have been erased. A log that was cut at the
+end of a record had the same effect on sound files, since adoption ran only after visible damage. Now every start adopts every file in `large`, going by its length if need be.
+`TestALargeShardThatHasLostItsRecordIsStillListedAndScrubbed` has six such cases, of which five failed before.

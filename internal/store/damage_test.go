@@ -219,3 +219,41 @@ func TestDamageThatALookupFindsIsMendedAtTheNextStart(t *testing.T) {
 	wantCode(t, r.store.Err(), errs.Unavailable)
 	r.restart().wantWholeIndex()
 }
+
+// Such a file reads as damaged, and a roll call finds it present. So unless it is listed, nobody has it repaired or erased.
+func TestALargeShardThatHasLostItsRecordIsStillListedAndScrubbed(t *testing.T) {
+	t.Parallel()
+	losses := map[string]func(r *rig, segment string){
+		"flipped": func(r *rig, segment string) { r.flip(segment, 20) },
+		"emptied": func(r *rig, segment string) { r.edit(segment, func([]byte) []byte { return nil }) },
+	}
+	damages := map[string]func(r *rig, file string){
+		"its header": func(r *rig, file string) { r.flip(file, 20) },
+		"its bytes":  func(r *rig, file string) { r.flip(file, large/2) },
+		"all of it":  func(r *rig, file string) { r.edit(file, func([]byte) []byte { return nil }) },
+	}
+	for how, lose := range losses {
+		for what, damage := range damages {
+			t.Run(how+", "+what, func(t *testing.T) {
+				r := newRig(t, newFaultFS())
+				must(t, r.put(0, small))
+				must(t, r.store.index.db.Flush())
+				r = r.restart()
+				must(t, r.put(1, large))
+				segments, err := r.store.disk.listSegments()
+				must(t, err)
+				lose(r, r.store.disk.segmentPath(slices.Max(segments)))
+				damage(r, r.store.disk.largePath(nameOf(1)))
+				r = r.restart()
+				if listed, err := r.store.List(nameOf(1), 1); err != nil || len(listed) != 1 {
+					t.Fatalf("the store lists %v and %v", listed, err)
+				}
+				r.scrubPass()
+				r.wantFaults(1)
+				if what == "its header" {
+					must(t, r.read(1, large))
+				}
+			})
+		}
+	}
+}

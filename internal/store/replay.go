@@ -17,8 +17,7 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 	if err != nil {
 		return 0, err
 	}
-	// An index that begins empty cannot know of damage in segments that have since been removed.
-	end, allClean := x.checkpoint, x.checkpoint != position{}
+	end := x.checkpoint
 	var data []byte
 	for _, id := range ids {
 		if id < x.checkpoint.segment {
@@ -38,7 +37,6 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 		if !clean {
 			d.log.Warn("a segment has torn or damaged records", "path", d.segmentPath(id))
 			d.faults.noteLoss()
-			allClean = false
 		}
 		// A process that was killed leaves records that can be read and are not synced, and the originals of
 		// those that are copies must not be removed on their strength.
@@ -55,10 +53,7 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 			return 0, err
 		}
 	}
-	if !allClean {
-		err = adoptLarge(d, x, end)
-	}
-	return end.segment, err
+	return end.segment, adoptLarge(d, x, end)
 }
 
 // openAccounts gives each segment its account, and returns those that have files, oldest first.
@@ -130,7 +125,8 @@ func (d *disk) holdsSame(p place, body []byte) bool {
 	return sh.read(held, headerBytes) == nil && bytes.Equal(held, body)
 }
 
-// adoptLarge puts back into the index the large shards whose records the log has lost.
+// adoptLarge puts back into the index the large shards whose records the log has lost, which it may do without a trace.
+// It takes the damaged ones too, since a file with no row is never scrubbed, reported or erased.
 func adoptLarge(d *disk, x *index, end position) error {
 	files, err := d.fs.List(d.path(largeDir))
 	if err != nil {
@@ -150,11 +146,7 @@ func adoptLarge(d *disk, x *index, end position) error {
 		} else if found {
 			continue
 		}
-		// One that cannot be read now is left to openShard, which looks for the file in any case.
-		if sh, err := d.openLarge(name, unknownSize); err == nil {
-			adopted = append(adopted, entry{header: header{kindFile, sh.size, name}})
-			sh.close()
-		}
+		adopted = append(adopted, entry{header: header{kindFile, d.sizeOfLarge(name), name}})
 	}
 	if len(adopted) == 0 {
 		return nil
@@ -164,6 +156,21 @@ func adoptLarge(d *disk, x *index, end position) error {
 	}
 	_, err = x.db.AsyncFlush() // the damage that led here may be tidied away before the next start
 	return err
+}
+
+// sizeOfLarge goes by the file's header, or else by its length. A wrong size fails the shard's sums, and so has it repaired.
+func (d *disk) sizeOfLarge(name block.ShardName) int {
+	if sh, err := d.openLarge(name, unknownSize); err == nil {
+		defer sh.close()
+		return sh.size
+	}
+	info, err := d.fs.Stat(d.largePath(name))
+	if err != nil {
+		return 0
+	}
+	body := int(max(0, min(info.Size(), 2*block.MaxBytes)-headerBytes))
+	pieces := (body + pieceBytes + sumBytes - 1) / (pieceBytes + sumBytes)
+	return max(0, body-pieces*sumBytes)
 }
 
 // readSegment reads from a position to the end of its segment, into buffer if that is large enough.
