@@ -23,6 +23,8 @@ const (
 	stopFile = "stop"
 	// wantedWitnesses lets a start be proven with any three nodes away, which is what the stores are built to bear.
 	wantedWitnesses = 7
+	// barred takes the place of a run among those present at a stop. Such a node neither vouches nor stands.
+	barred = 0
 )
 
 // takeStop removes the record before anything else is written, or a crash would pass for a clean stop.
@@ -159,6 +161,22 @@ func (w *Witness) mayStayClean() bool {
 	return w.stop != nil && !w.overtaken
 }
 
+// stillPresent returns those who saw the last stop, for a stop on probation. It bars each node that has answered from
+// another run, and does not stand. That run may have been an old image; but it has heard from this node now, so it stays
+// firsthand when it is found out, and its next run may be proven. It needs the lock.
+func (w *Witness) stillPresent() (present []*pb.Presence) {
+	runs := maps.Clone(w.sawStop)
+	for peer, known := range w.witnesses {
+		if known.answered && known.restarted && !known.vouches && !w.stands(peer) {
+			runs[peer] = barred
+		}
+	}
+	for peer, run := range runs {
+		present = append(present, &pb.Presence{Peer: toWire(peer), Run: run})
+	}
+	return present
+}
+
 // RecordStop follows Leave, once every role has closed without an error. `settled` says that no replica was still
 // on probation. If one was, the stop must not wash its doubts away: it is clean only if the last one still may be,
 // and only those who saw that one can prove it.
@@ -171,7 +189,7 @@ func (w *Witness) RecordStop(settled bool) error {
 	}
 	earned, unmarked := settled, w.synced == nil
 	if !earned && w.mayStayClean() {
-		earned, stop.Witnesses, stop.Present = true, w.stop.Witnesses, w.stop.Present
+		earned, stop.Witnesses, stop.Present = true, w.stop.Witnesses, w.stillPresent()
 	}
 	earned = earned && !w.refuted()
 	w.mu.Unlock()

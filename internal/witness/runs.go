@@ -109,7 +109,15 @@ func (w *Witness) Vouches(peer transport.Peer) bool {
 func (w *Witness) Stands(peer transport.Peer) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	return w.stands(peer)
+}
+
+// stands needs the lock.
+func (w *Witness) stands(peer transport.Peer) bool {
 	known := w.witnessAt(peer)
+	if run, listed := w.sawStop[peer]; listed && run == barred {
+		return false
+	}
 	return known.firsthand && known.current && known.proven
 }
 

@@ -11,7 +11,7 @@
 //
 // It promises that a disk which has kept all that it synced is never found behind, and that no replica skips
 // probation if another run has voted for it since the disk's stop, unless a fellow voter's disk has gone back too
-// and both runs were hidden from most of their witnesses. model/runs.pml checks the second, for voters that have not restarted.
+// and both runs were hidden from most of their witnesses. model/runs.pml checks the second.
 // To do without a voter that is lost, it does believe others' clean stops.
 package witness
 
@@ -106,7 +106,7 @@ type Witness struct {
 	// savingSince is set while a save is under way.
 	savingSince time.Time
 
-	// stop is the record that this start found, or nil. sawStop has the runs in which other nodes saw it.
+	// stop is the record that this start found, or nil. sawStop has the runs in which other nodes saw it, or `barred`.
 	stop    *pb.Stop
 	sawStop map[transport.Peer]uint64
 	// nextWitnesses and present are what Leave has found for the next record.
