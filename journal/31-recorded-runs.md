@@ -88,8 +88,13 @@ failed too, by stops that went unseen within their second; we reran with 24 copi
 
 **We had then made it wait too much,** and an older test, which nobody had run since, said so: a voter that stays stopped while the logs are cut, and two voters that both restart cleanly while the third is away, all waited for the third.
 We changed the system and not that test. The index of the last change of members is now stored, so a cut log says that there was none. And a fellow voter that has restarted counts if its own start is proven. That gives a little back:
-two disks that go back are believed if *both* their later runs were hidden from most of their witnesses. In entry 23 one such disk was enough. A review added that the proof must be of the very run that answered first. The model does not have this rule, and only the older test
-reaches it with real witnesses. The stored index has no new format number, since no data of an earlier build is supported yet.
+two disks that go back are believed if *both* their later runs were hidden from most of their witnesses. In entry 23 one such disk was enough. A review added that the proof must be of the very run that answered first.
+The stored index has no new format number, since no data of an earlier build is supported yet.
+
+**That rule went in with no model, and had a hole.** A stop on probation forgot which run had answered first. A fellow voter's old image answers while it is pending, and records the asker. It is then found out, but stays firsthand for the asker,
+whom it has heard from. Both stop cleanly, the voter's next run is proven, and it acquits the asker's image, though its own later run was never hidden. It takes two disks that go back, but less than we had said.
+Such a stop now bars each node that has answered from a new run and does not stand, until a stop that is settled. `runs.pml` loses a promise without that (`NO_FIRST_RUN_KEPT`), and `stands_test.go` failed before the change.
+The largest search grew from 5.5 to 7.4 million states. We also tried a model in which such a voter need not have saved the asker's run, and it held; the code still asks for that, and only a test shows it.
 
 ## What is left
 
