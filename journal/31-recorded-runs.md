@@ -103,3 +103,7 @@ The largest search grew from 5.5 to 7.4 million states. We also tried a model in
 - A voter that stays stopped through a change of members, and until its fellows have cut their logs past its own is not acquitted, and does without no lost voter.
 - A store's run may be known to one neighbour only, while the root is down. If that disk is lost too, a newer disk that is put back is not checked until the slow roll call of all stores.
 - The model has one group, one change of members that all learn of at once, and no shards. The rest rests on argument and on tests.
+
+A review of the last three commits found no wrong answer, and two waits. A voter that the map marks down was not asked again once it had answered "pending", so the root,
+which alone could mark it up, never heard its proof. It is asked now (`TestTheRootHearsTheLateProofOfAVoterThatItHasMarkedDown`, which failed three runs of four before). The
+other wait stays, and is in the architecture: a fellow that restarts twice while a start is pending.

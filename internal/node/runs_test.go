@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/node"
@@ -129,4 +131,33 @@ func TestADiskThatStoppedCleanlyDoesNotHideARunFromAnOlderImageThatOnlyItsGroupS
 	o.expectNoAnswer(laggard)
 	o.heal()
 	o.commit(laggard)
+}
+
+func (o *outage) awaitProven(name string) {
+	o.t.Helper()
+	o.await(name+" is proven", func() bool {
+		_, metrics := o.request("GET", o.nodes[name], "/metrics")
+		return strings.Contains(metrics, "\nvarve_start_standing 1\n")
+	})
+}
+
+// Only the root could mark the late voter up, and the root waits for its proof to be heard.
+func TestTheRootHearsTheLateProofOfAVoterThatItHasMarkedDown(t *testing.T) {
+	o := newOutageWith(t, "abcabcabcabc", 3*time.Second)
+	root, _ := o.byRoot(slices.Collect(maps.Values(o.nodes)))
+	early, late, steady, x, y := root[0].Name, root[1].Name, root[2].Name, root[3].Name, root[4].Name
+	disk := o.stopSeen(late)
+	for _, name := range []string{early, steady} {
+		o.await("it is marked down", func() bool { return o.mapAt(o.nodes[name]).NodeNamed(late).GetDown() })
+	}
+	o.cutOff(x, y)
+	o.run(o.stopSeen(early))
+	o.awaitProven(early)
+	before := o.lastRun(late, early)
+	o.sever(func(a, b string) bool { return a == x || a == y || a == late && b != early && b != steady })
+	o.run(disk)
+	o.await("it has recorded the other's run", func() bool { return o.lastRun(late, early) != before })
+	o.cutOff(x, y)
+	o.awaitProven(late)
+	o.await("the root marks it up", func() bool { return !o.mapAt(o.nodes[steady]).NodeNamed(late).GetDown() })
 }

@@ -19,7 +19,7 @@ import (
 type outage struct {
 	*site
 	nodes map[string]*process
-	// voters are the namespace's. The first is the root's too.
+	// voters are the namespace's. The first is the root's too, if any is.
 	voters []string
 	head   uint64
 }
@@ -44,7 +44,7 @@ func newOutageWith(t *testing.T, zones string, downAfter time.Duration) *outage 
 	must(t, err)
 	root, _ := o.byRoot(all)
 	o.voters = ns.Replicas
-	first := slices.IndexFunc(o.voters, func(name string) bool { return slices.Contains(root, o.nodes[name]) })
+	first := max(0, slices.IndexFunc(o.voters, func(name string) bool { return slices.Contains(root, o.nodes[name]) }))
 	o.voters[0], o.voters[first] = o.voters[first], o.voters[0]
 	o.commit("n1")
 	for _, p := range all {

@@ -110,7 +110,8 @@ func (w *Witness) visitAll() {
 		follows := known.watches || known.ofStop && known.kept.GetRun() != w.run
 		news := !known.current || known.fellow && known.pending && w.standing != Unproven || follows && w.synced != nil && !sameMark(known.kept, w.synced)
 		// A mark may be old, and the root unable to change it.
-		vital := known.watches || known.ofStop && undecided || known.neighbour && !w.mayStore()
+		mayYetStand := known.fellow && known.answered && (known.pending || !known.current) && w.standing != Unproven
+		vital := known.watches || known.ofStop && undecided || known.neighbour && !w.mayStore() || mayYetStand
 		needed := known.wanted || !w.gone(m, peer) && (vital || !m.Node(peer.Node).GetDown())
 		if known.calling || !news || !needed || time.Since(known.failedAt) < lookEvery/2 {
 			continue

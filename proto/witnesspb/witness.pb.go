@@ -370,7 +370,7 @@ func (x *Stop) GetPresent() []*Presence {
 	return nil
 }
 
-// Presence names a node, and the run of its own in which it answered.
+// Presence names a node, and the run of its own in which it answered. Run 0 bars the node from vouching or standing.
 type Presence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
