@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-imaging/varve/internal/errs"
 )
 
@@ -256,4 +258,33 @@ func TestALargeShardThatHasLostItsRecordIsStillListedAndScrubbed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// blindFS cannot tell the length of one file.
+type blindFS struct {
+	vfs.FS
+	path string
+}
+
+func (f blindFS) Stat(path string) (vfs.FileInfo, error) {
+	if path == f.path {
+		return nil, syscall.EIO
+	}
+	return f.FS.Stat(path)
+}
+
+func TestALargeShardThatCannotBeLookedAtDuringAStartIsReportedAndStaysSound(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r := newRig(t, fs)
+	must(t, r.put(1, large))
+	segments, err := r.store.disk.listSegments()
+	must(t, err)
+	r.flip(r.store.disk.segmentPath(segments[0]), 20)
+	fs.before(failing("open", nameOf(1).String(), syscall.EIO))
+	r.config.FS = blindFS{fs, r.store.disk.largePath(nameOf(1))}
+	r = r.restart()
+	fs.before(nil)
+	r.wantFaults(1)
+	must(t, r.read(1, large))
 }

@@ -146,7 +146,11 @@ func adoptLarge(d *disk, x *index, end position) error {
 		} else if found {
 			continue
 		}
-		adopted = append(adopted, entry{header: header{kindFile, d.sizeOfLarge(name), name}})
+		if size, err := d.sizeOfLarge(name); err == nil {
+			adopted = append(adopted, entry{header: header{kindFile, size, name}})
+		} else {
+			d.faults.note(name) // A guess in its row would outlast an error that passes. The next start tries again.
+		}
 	}
 	if len(adopted) == 0 {
 		return nil
@@ -159,18 +163,18 @@ func adoptLarge(d *disk, x *index, end position) error {
 }
 
 // sizeOfLarge goes by the file's header, or else by its length. A wrong size fails the shard's sums, and so has it repaired.
-func (d *disk) sizeOfLarge(name block.ShardName) int {
+func (d *disk) sizeOfLarge(name block.ShardName) (int, error) {
 	if sh, err := d.openLarge(name, unknownSize); err == nil {
 		defer sh.close()
-		return sh.size
+		return sh.size, nil
 	}
 	info, err := d.fs.Stat(d.largePath(name))
 	if err != nil {
-		return 0
+		return 0, err
 	}
 	body := int(max(0, min(info.Size(), 2*block.MaxBytes)-headerBytes))
 	pieces := (body + pieceBytes + sumBytes - 1) / (pieceBytes + sumBytes)
-	return max(0, body-pieces*sumBytes)
+	return max(0, body-pieces*sumBytes), nil
 }
 
 // readSegment reads from a position to the end of its segment, into buffer if that is large enough.

@@ -193,6 +193,9 @@ func (s *Store) verify(name block.ShardName, p place) error {
 	chunk, _ := s.chunks.Get().(*[chunkBytes]byte)
 	defer s.chunks.Put(chunk)
 	c, intact := newChecker(name, p.size, 0, front[headerBytes:]), hasHeader(front, p.at)
+	if h, _ := parseHeader(front); h.size != p.size {
+		intact = false
+	}
 	for at := 0; at < p.size && intact; at += chunkBytes {
 		data := chunk[:min(chunkBytes, p.size-at)]
 		if err := sh.readData(data, at); err != nil {
