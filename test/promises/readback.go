@@ -46,13 +46,15 @@ func (r *recorder) awaitTransactions(ctx context.Context, d libraryDoor) (client
 // The last thing that the namespace says of itself is marked as said at rest.
 func (r *recorder) awaitCollection(ctx context.Context, d libraryDoor) error {
 	var before Usage
+	wasClear := false
 	for deadline := time.Now().Add(restBound); ; time.Sleep(restPoll) {
 		show, audit := r.ask(ctx, d, kindShow, Call{Expect: expectSuccess}), r.ask(ctx, d, kindAudit, Call{Expect: expectSuccess})
 		if show.Code != codeOK || audit.Code != codeOK {
 			return fmt.Errorf("audit %s: %s%s", r.Name, show.Message, audit.Message)
 		}
-		usage := show.Usage
-		if usage.StoredBytes == before.StoredBytes && r.leftover(show, audit) == "" || time.Now().After(deadline) {
+		// What a transaction pinned is released only after its end, so the first look that finds none is too early.
+		usage, isClear := show.Usage, r.leftover(show, audit) == ""
+		if usage.StoredBytes == before.StoredBytes && wasClear && isClear || time.Now().After(deadline) {
 			snapshots, err := d.ListSnapshots(ctx, r.Name)
 			for _, snapshot := range snapshots {
 				usage.Cited = append(usage.Cited, snapshot.Version)
@@ -60,7 +62,7 @@ func (r *recorder) awaitCollection(ctx context.Context, d libraryDoor) error {
 			usage.AtRest = true
 			return err
 		}
-		before = *usage
+		before, wasClear = *usage, isClear
 	}
 }
 
