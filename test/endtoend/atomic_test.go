@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // ledger is a folder that is only ever changed as a whole. In generation g it has the files g to g+files-1, so
@@ -24,7 +25,7 @@ type ledger struct {
 	// generations is how many must be committed before the test may end.
 	generations int
 	// commit makes one version of the changes.
-	commit func(s *scene, changes []*varvepb.Change) error
+	commit func(s *scene.Scene, changes []*varvepb.Change) error
 
 	// confirmed is the last generation whose commit has returned.
 	confirmed atomic.Int64
@@ -38,34 +39,34 @@ func entryOf(generation int) []byte { return []byte(strings.Repeat("g", generati
 func (l *ledger) changes(generation int) []*varvepb.Change {
 	var changes []*varvepb.Change
 	if generation > 1 {
-		changes = append(changes, deletion(l.path(generation-1)))
+		changes = append(changes, scene.Deletion(l.path(generation-1)))
 	}
 	for i := range l.files {
-		changes = append(changes, inlinePut(l.path(generation+i), entryOf(generation)))
+		changes = append(changes, scene.InlinePut(l.path(generation+i), entryOf(generation)))
 	}
 	return changes
 }
 
-func inOneRequest(s *scene, changes []*varvepb.Change) error {
-	_, err := s.try("", changes...)
+func inOneRequest(s *scene.Scene, changes []*varvepb.Change) error {
+	_, err := s.Try("", changes...)
 	return err
 }
 
 // inATransaction writes in several requests, each through another gateway.
-func inATransaction(s *scene, changes []*varvepb.Change) error {
-	txn, names := s.begin(longTTL), s.Names()
+func inATransaction(s *scene.Scene, changes []*varvepb.Change) error {
+	txn, names := s.Begin(scene.LongTTL), s.Names()
 	for i, share := 0, min(1000, len(changes)/3); len(changes) > 0; i++ {
 		part := changes[:min(share, len(changes))]
-		if _, err := s.through(names[i%len(names)]).try(txn, part...); err != nil {
+		if _, err := s.Through(names[i%len(names)]).Try(txn, part...); err != nil {
 			return err
 		}
 		changes = changes[len(part):]
 	}
-	_, err := s.tryEnd(txn)
+	_, err := s.TryEnd(txn)
 	return err
 }
 
-func (l *ledger) write(ctx context.Context, s *scene) error {
+func (l *ledger) write(ctx context.Context, s *scene.Scene) error {
 	for generation := int(l.confirmed.Load()) + 1; ctx.Err() == nil; generation++ {
 		if err := l.commit(s, l.changes(generation)); err != nil {
 			return fmt.Errorf("commit generation %d of %s: %w", generation, l.folder, err)
@@ -125,55 +126,55 @@ func (l *ledger) checkReads(ctx context.Context, c *client.Client) error {
 func TestReadersNeverSeePartOfACommit(t *testing.T) {
 	for _, kept := range []time.Duration{0, 5 * time.Second} {
 		t.Run(fmt.Sprint("history kept for ", kept), func(t *testing.T) {
-			s := newScene(t, 4, client.Settings{KeepFor: &kept}, hasty()...)
+			s := scene.New(t, 4, client.Settings{KeepFor: &kept}, scene.Hasty()...)
 			ledgers := []*ledger{
 				{folder: "commit/", files: 24, generations: 100, commit: inOneRequest},
 				{folder: "txn/", files: 60, generations: 30, commit: inATransaction},
 				{folder: "large-txn/", files: 4000, generations: 6, commit: inATransaction},
 				{folder: "large-commit/", files: 4000, generations: 6, commit: inOneRequest},
 			}
-			s.runLedgers(ledgers)
+			runLedgers(s, ledgers)
 			files := 0
 			for _, l := range ledgers {
 				t.Logf("%s had %d generations and %d checks", l.folder, l.confirmed.Load(), l.checks.Load())
-				must(t, l.checkListing(t.Context(), s.c))
+				must(t, l.checkListing(t.Context(), s.C))
 				files += l.files
 			}
-			if got := s.show().Files; got != uint64(files) {
+			if got := s.Show().Files; got != uint64(files) {
 				t.Errorf("the namespace counts %d files, not %d", got, files)
 			}
-			s.wantClean()
+			s.WantClean()
 		})
 	}
 }
 
-func (s *scene) runLedgers(ledgers []*ledger) {
-	s.t.Helper()
-	ctx, stop := context.WithCancel(s.t.Context())
+func runLedgers(s *scene.Scene, ledgers []*ledger) {
+	s.T.Helper()
+	ctx, stop := context.WithCancel(s.T.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
 	report := func(err error) {
 		if err != nil {
-			s.t.Error(err)
+			s.T.Error(err)
 			stop()
 		}
 	}
 	for i, l := range ledgers {
-		must(s.t, l.commit(s, l.changes(1)))
+		must(s.T, l.commit(s, l.changes(1)))
 		l.confirmed.Store(1)
-		running.Go(func() { report(l.write(ctx, s.through(s.Names()[i]))) })
+		running.Go(func() { report(l.write(ctx, s.Through(s.Names()[i]))) })
 		for j, check := range []func(context.Context, *client.Client) error{l.checkListing, l.checkReads} {
 			c := s.Client(s.Names()[(i+j+1)%len(s.Names())])
 			running.Go(func() {
 				for ; ctx.Err() == nil; l.checks.Add(1) {
-					report(check(s.t.Context(), c))
+					report(check(s.T.Context(), c))
 				}
 			})
 		}
 	}
 	for _, l := range ledgers {
-		harness.Eventually(s.t, "commits and checks of "+l.folder, func() error {
+		harness.Eventually(s.T, "commits and checks of "+l.folder, func() error {
 			done := int(l.confirmed.Load()) >= l.generations && l.checks.Load() >= 200
 			return unless(done || ctx.Err() != nil, "there were %d and %d", l.confirmed.Load(), l.checks.Load())
 		})
@@ -181,43 +182,43 @@ func (s *scene) runLedgers(ledgers []*ledger) {
 }
 
 // fill writes many small files to a transaction, or commits them if that is empty.
-func (s *scene) fill(txn, folder string, thousands int) {
-	s.t.Helper()
+func fill(s *scene.Scene, txn, folder string, thousands int) {
+	s.T.Helper()
 	for i := range thousands {
 		var changes []*varvepb.Change
 		for j := range 1000 {
-			changes = append(changes, inlinePut(fmt.Sprintf("%s%03d/%03d", folder, i, j), []byte(strconv.Itoa(j))))
+			changes = append(changes, scene.InlinePut(fmt.Sprintf("%s%03d/%03d", folder, i, j), []byte(strconv.Itoa(j))))
 		}
-		s.write(txn, changes...)
+		s.Write(txn, changes...)
 	}
 }
 
 func TestReadersNeverSeePartOfALargeMove(t *testing.T) {
 	const thousands, moves = 6, 6
-	s := newScene(t, 4, client.Settings{})
-	s.fill("", "0/", thousands)
+	s := scene.New(t, 4, client.Settings{})
+	fill(s, "", "0/", thousands)
 	done := make(chan error, 1)
 	go func() {
 		var err error
 		defer func() { done <- err }()
 		for i := 0; i < moves && err == nil; i++ {
-			_, err = s.try("", moving(fmt.Sprint(i, "/"), fmt.Sprint(i+1, "/")))
+			_, err = s.Try("", scene.Moving(fmt.Sprint(i, "/"), fmt.Sprint(i+1, "/")))
 		}
 	}()
 	defer func() { must(t, <-done) }()
 	for last := false; !last && !t.Failed(); {
 		last = len(done) > 0
-		top, err := s.c.List(t.Context(), address(t, "tiles"), client.ListOptions{})
+		top, err := s.C.List(t.Context(), scene.Address(t, "tiles"), client.ListOptions{})
 		must(t, err)
 		folder := fmt.Sprint(top.At-thousands, "/")
 		if len(top.Files) != 1 || top.Files[0].Path != folder {
 			t.Fatalf("version %d has the folders %v, not %s alone", top.At, top.Files, folder)
 		}
-		wantFile(t, s.c, fmt.Sprintf("tiles@v%d/%s%03d/999", top.At, folder, thousands-1), []byte("999"))
-		all := paths(t, s.c, "tiles")
-		if len(all) != thousands*1000 || all[0][:2] != all[len(all)-1][:2] || s.show().Files != thousands*1000 {
-			t.Fatalf("the head has %d files, from %s to %s, and counts %d", len(all), all[0], all[len(all)-1], s.show().Files)
+		scene.WantFile(t, s.C, fmt.Sprintf("tiles@v%d/%s%03d/999", top.At, folder, thousands-1), []byte("999"))
+		all := scene.Paths(t, s.C, "tiles")
+		if len(all) != thousands*1000 || all[0][:2] != all[len(all)-1][:2] || s.Show().Files != thousands*1000 {
+			t.Fatalf("the head has %d files, from %s to %s, and counts %d", len(all), all[0], all[len(all)-1], s.Show().Files)
 		}
 	}
-	s.wantClean()
+	s.WantClean()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // besieged is a cluster with one file, tiles/kept. When its test ends it must have just that, and be whole.
@@ -23,32 +24,32 @@ type besieged struct {
 
 func newBesieged(t *testing.T) (b besieged, wantUnharmed func()) {
 	t.Helper()
-	b.Cluster = start(t, 4)
+	b.Cluster = scene.Start(t, 4)
 	b.gateway = b.Node("n1")
 	b.api = b.gateway.Endpoint + "/v1/"
 	c := b.Client("n1")
-	create(t, c, "tiles", client.CreateOptions{})
-	put(t, c, "tiles/kept", []byte("kept"))
+	scene.Create(t, c, "tiles", client.CreateOptions{})
+	scene.Put(t, c, "tiles/kept", []byte("kept"))
 	return b, func() {
 		t.Helper()
 		b.AwaitMap()
-		wantTree(t, c, "tiles", 1, "kept")
-		wantFile(t, c, "tiles/kept", []byte("kept"))
+		scene.WantTree(t, c, "tiles", 1, "kept")
+		scene.WantFile(t, c, "tiles/kept", []byte("kept"))
 		snapshots, err := c.ListSnapshots(t.Context(), "tiles")
-		if got := status(t, c); err != nil || len(snapshots) > 0 || got.Namespaces != 1 || len(got.Nodes) != 4 {
+		if got := scene.Status(t, c); err != nil || len(snapshots) > 0 || got.Namespaces != 1 || len(got.Nodes) != 4 {
 			t.Errorf("the snapshots are %v, %v, and the status is %+v", snapshots, err, got)
 		}
 		for _, name := range b.Names() {
-			put(t, b.Client(name), "tiles/"+name, content(name, 2*mib))
+			scene.Put(t, b.Client(name), "tiles/"+name, scene.Content(name, 2*mib))
 		}
 	}
 }
 
-func wantInvalid(t *testing.T, what string, r reply) {
+func wantInvalid(t *testing.T, what string, r scene.Reply) {
 	t.Helper()
-	wantCode(t, what, r.failure(), client.Invalid)
-	if r.err == nil && r.status != http.StatusBadRequest {
-		t.Errorf("%s: the status is %d", what, r.status)
+	scene.WantCode(t, what, r.Failure(), client.Invalid)
+	if r.Err == nil && r.Status != http.StatusBadRequest {
+		t.Errorf("%s: the status is %d", what, r.Status)
 	}
 }
 
@@ -66,12 +67,12 @@ func TestMalformedRequestsAreInvalid(t *testing.T) {
 	defer wantUnharmed()
 	for _, method := range methods() {
 		for _, body := range []string{"{", "[]", `{"no_such_field": 1}`, `{} {}`, "\xff\xfe", strings.Repeat("[", 50_000)} {
-			wantInvalid(t, fmt.Sprintf("%s with %.20q", method, body), send(t, http.MethodPost, b.api+method, []byte(body)))
+			wantInvalid(t, fmt.Sprintf("%s with %.20q", method, body), scene.Send(t, http.MethodPost, b.api+method, []byte(body)))
 		}
-		wantInvalid(t, method+" in broken protobuf", send(t, http.MethodPost, b.api+method, []byte{0x0a, 0x7f}, "Content-Type", varvepb.ContentType))
-		wantInvalid(t, method+" by GET", send(t, http.MethodGet, b.api+method, nil))
+		wantInvalid(t, method+" in broken protobuf", scene.Send(t, http.MethodPost, b.api+method, []byte{0x0a, 0x7f}, "Content-Type", varvepb.ContentType))
+		wantInvalid(t, method+" by GET", scene.Send(t, http.MethodGet, b.api+method, nil))
 		if !slices.Contains([]string{"Init", "Status", "ListNamespaces", "ListNodes"}, method) {
-			wantInvalid(t, method+" of nothing", send(t, http.MethodPost, b.api+method, []byte("{}")))
+			wantInvalid(t, method+" of nothing", scene.Send(t, http.MethodPost, b.api+method, []byte("{}")))
 		}
 	}
 	for _, rest := range []string{
@@ -83,14 +84,14 @@ func TestMalformedRequestsAreInvalid(t *testing.T) {
 		`"changes": [{"path": "a", "put": {}}], "options": {"request_id": {}}`,
 		`"changes": [{"path": "a", "put": {}}], "options": {"idempotency_key": "` + strings.Repeat("k", mib) + `"}`,
 	} {
-		wantInvalid(t, fmt.Sprintf("a commit with %.100s", rest), send(t, http.MethodPost, b.api+"Commit", []byte(`{"namespace": "tiles", `+rest+"}")))
+		wantInvalid(t, fmt.Sprintf("a commit with %.100s", rest), scene.Send(t, http.MethodPost, b.api+"Commit", []byte(`{"namespace": "tiles", `+rest+"}")))
 	}
 	for _, settings := range []string{
 		`"block_size": 0`, `"block_size": 4294967295`, `"protection": "none"`, `"stripe": {}`, `"copies": {"data": 2, "parity": 1}`,
 		`"stripe": {"data": 4294967295, "parity": 2}`, `"copies": {"data": 1, "parity": 4294967295}`,
 	} {
-		wantInvalid(t, "a new namespace with "+settings, send(t, http.MethodPost, b.api+"CreateNamespace", []byte(`{"name": "new", "settings": {`+settings+"}}")))
-		wantInvalid(t, "an update with "+settings, send(t, http.MethodPost, b.api+"UpdateNamespace", []byte(`{"name": "tiles", "settings": {`+settings+"}}")))
+		wantInvalid(t, "a new namespace with "+settings, scene.Send(t, http.MethodPost, b.api+"CreateNamespace", []byte(`{"name": "new", "settings": {`+settings+"}}")))
+		wantInvalid(t, "an update with "+settings, scene.Send(t, http.MethodPost, b.api+"UpdateNamespace", []byte(`{"name": "tiles", "settings": {`+settings+"}}")))
 	}
 	for _, request := range []string{
 		"POST NoSuchMethod", "POST ", "DELETE files/tiles/kept", "GET files", "GET files/tiles", "GET files/tiles@/kept", "GET files/tiles@v99999999999999999999/kept",
@@ -98,10 +99,10 @@ func TestMalformedRequestsAreInvalid(t *testing.T) {
 		"PUT files/tiles/a?protection=none", "GET publish/tiles", "POST publish/tiles", "POST publish/tiles?bytes=-1",
 	} {
 		method, path, _ := strings.Cut(request, " ")
-		wantInvalid(t, request, send(t, method, b.api+path, nil))
+		wantInvalid(t, request, scene.Send(t, method, b.api+path, nil))
 	}
 	for _, spec := range []string{"bytes=3-1", "bytes=-", "bytes=a-b", "lines=1-2", "bytes=0-99999999999999999999x"} {
-		wantInvalid(t, "the range "+spec, send(t, http.MethodGet, b.api+"files/tiles/kept", nil, "Range", spec))
+		wantInvalid(t, "the range "+spec, scene.Send(t, http.MethodGet, b.api+"files/tiles/kept", nil, "Range", spec))
 	}
 }
 
@@ -111,75 +112,75 @@ func TestImpossiblePathsAndNamesAreInvalid(t *testing.T) {
 	endpoint := b.gateway.Endpoint
 	for _, path := range []string{"", "/", "/a", "a/", "a//b", ".", "..", "../a", "a/../b", "a/./b", "a/..", "a\x00b", "a\xffb", strings.Repeat("p", 1025)} {
 		what, file := fmt.Sprintf("%.20q", path), b.api+"files/tiles/"+strings.ReplaceAll(url.PathEscape(path), "%2F", "/")
-		wantInvalid(t, "PUT "+what, send(t, http.MethodPut, file, []byte("x")))
-		wantInvalid(t, "GET "+what, send(t, http.MethodGet, file, nil))
+		wantInvalid(t, "PUT "+what, scene.Send(t, http.MethodPut, file, []byte("x")))
+		wantInvalid(t, "GET "+what, scene.Send(t, http.MethodGet, file, nil))
 		for _, change := range []*varvepb.Change{
-			inlinePut(path, nil),
+			scene.InlinePut(path, nil),
 			{Path: path, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}},
 			{Path: path, Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "kept", Move: true}}},
 			{Path: "fine", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: path}}},
 		} {
 			// The good file before it must not be published either.
-			body := publishBody{}.file("good", []byte("good")).change(change)
+			body := scene.PublishBody{}.File("good", []byte("good")).Change(change)
 			if change.GetPut() != nil {
-				body = body.end(nil)
+				body = body.End(nil)
 			}
-			wantInvalid(t, "a publish with "+what, send(t, http.MethodPost, b.api+"publish/tiles", body.commit()))
+			wantInvalid(t, "a publish with "+what, scene.Send(t, http.MethodPost, b.api+"publish/tiles", body.Commit()))
 		}
 	}
 	// Each part is fine, but the copy's path would be too long.
-	_, err := commit(t, endpoint, commitOf("tiles", nil, &varvepb.Change{
+	_, err := scene.Commit(t, endpoint, scene.CommitOf("tiles", nil, &varvepb.Change{
 		Path: strings.Repeat("p", 1022) + "/", Recursive: true, Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{}},
 	}))
-	wantCode(t, "a copy into a long folder", err, client.Invalid)
+	scene.WantCode(t, "a copy into a long folder", err, client.Invalid)
 
 	unfit := []string{"", "Upper", "a--b", "-ab", "ab-", "a_b", "a b", "a/b", "a@b", "a.b.c", "..", "ünï", "x-s3alias", strings.Repeat("n", 64)}
 	for _, name := range append([]string{"ab", "192.168.5.4", "sthree-x"}, unfit...) {
-		wantCode(t, "the namespace "+name, call(t, endpoint, "CreateNamespace", &varvepb.CreateNamespaceRequest{Name: name}, &varvepb.Namespace{}), client.Invalid)
+		scene.WantCode(t, "the namespace "+name, scene.Call(t, endpoint, "CreateNamespace", &varvepb.CreateNamespaceRequest{Name: name}, &varvepb.Namespace{}), client.Invalid)
 	}
 	for _, name := range append([]string{"v1", "v007", "txn-8f3ak2q7", "ol-s3", "x-s3", "table-s3", strings.Repeat("n", 57)}, unfit...) {
 		request := &varvepb.CreateSnapshotRequest{Namespace: "tiles", Name: name}
-		wantCode(t, "the snapshot "+name, call(t, endpoint, "CreateSnapshot", request, &varvepb.Outcome{}), client.Invalid)
+		scene.WantCode(t, "the snapshot "+name, scene.Call(t, endpoint, "CreateSnapshot", request, &varvepb.Outcome{}), client.Invalid)
 	}
 }
 
 func TestABodyThatIsCutShortOrFailsItsChecksumPublishesNothing(t *testing.T) {
 	b, wantUnharmed := newBesieged(t)
 	defer wantUnharmed()
-	wantRefused := func(what string, body publishBody) {
+	wantRefused := func(what string, body scene.PublishBody) {
 		t.Helper()
-		wantInvalid(t, what, send(t, http.MethodPost, b.api+"publish/tiles", body))
+		wantInvalid(t, what, scene.Send(t, http.MethodPost, b.api+"publish/tiles", body))
 	}
-	data := content("body", 40)
-	whole := publishBody{}.file("a", data).file("b", data).commit()
+	data := scene.Content("body", 40)
+	whole := scene.PublishBody{}.File("a", data).File("b", data).Commit()
 	for length := range whole {
 		wantRefused(fmt.Sprintf("the first %d bytes of a publish", length), whole[:length])
 	}
-	head := publishBody{}.file("a", data).change(inlinePut("b", nil))
-	wantRefused("a wrong checksum", head.data(data).end(data[1:]).commit())
-	wantRefused("no checksum", head.data(data).commit())
-	wantRefused("bytes after the commit", whole.data(data))
-	wantRefused("bytes of no file", publishBody{}.data(data).end(data).commit())
-	wantRefused("a part of 2^63 bytes", publishBody("\x80\x80\x80\x80\x80\x80\x80\x80\x80\x01"))
-	wantRefused("a file of 2^64 bytes", head.part(&varvepb.PublishPart{Part: &varvepb.PublishPart_DataBytes{DataBytes: 1<<64 - 1}}).commit())
+	head := scene.PublishBody{}.File("a", data).Change(scene.InlinePut("b", nil))
+	wantRefused("a wrong checksum", head.Data(data).End(data[1:]).Commit())
+	wantRefused("no checksum", head.Data(data).Commit())
+	wantRefused("bytes after the commit", whole.Data(data))
+	wantRefused("bytes of no file", scene.PublishBody{}.Data(data).End(data).Commit())
+	wantRefused("a part of 2^63 bytes", scene.PublishBody("\x80\x80\x80\x80\x80\x80\x80\x80\x80\x01"))
+	wantRefused("a file of 2^64 bytes", head.Part(&varvepb.PublishPart{Part: &varvepb.PublishPart_DataBytes{DataBytes: 1<<64 - 1}}).Commit())
 
 	// The large body has a whole block on the stores by the time that its fault shows.
 	for _, size := range []int{1000, fullBlock + mib} {
-		data := content("cut", size)
+		data := scene.Content("cut", size)
 		sum := fmt.Sprintf("%x", sha256.Sum256(data[1:]))
-		wantInvalid(t, "a PUT with a wrong hash", send(t, http.MethodPut, b.api+"files/tiles/a", data, varvepb.HeaderSHA256, sum))
+		wantInvalid(t, "a PUT with a wrong hash", scene.Send(t, http.MethodPut, b.api+"files/tiles/a", data, varvepb.HeaderSHA256, sum))
 		for _, framing := range []string{fmt.Sprintf("Content-Length: %d\r\n\r\n", size+1), fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n", size)} {
 			request := append([]byte("PUT /v1/files/tiles/a HTTP/1.1\r\nHost: varve\r\n"+framing), data...)
-			wantInvalid(t, fmt.Sprintf("a PUT that is cut short after %q", framing), sendAndHangUp(t, b.gateway, request))
+			wantInvalid(t, fmt.Sprintf("a PUT that is cut short after %q", framing), scene.SendAndHangUp(t, b.gateway, request))
 		}
 	}
 
 	// Uploads that are abandoned must give their memory back: together these would take all of it.
 	for range 32 {
-		_ = sendRaw(t, b.gateway, []byte("PUT /v1/files/tiles/a HTTP/1.1\r\nHost: varve\r\nContent-Length: 67108864\r\n\r\nsome")).Close()
+		_ = scene.SendRaw(t, b.gateway, []byte("PUT /v1/files/tiles/a HTTP/1.1\r\nHost: varve\r\nContent-Length: 67108864\r\n\r\nsome")).Close()
 	}
 	_, err := b.Client().Publish(t.Context(), "tiles", []client.Change{client.Put("a", client.Stream(11, strings.NewReader("0123456789")))}, client.PublishOptions{})
-	wantCode(t, "a source that ends early", err, client.Invalid)
+	scene.WantCode(t, "a source that ends early", err, client.Invalid)
 }
 
 func TestASmallClusterRefusesWhatDoesNotFitAndAutoSaysWhatItTook(t *testing.T) {
@@ -187,8 +188,8 @@ func TestASmallClusterRefusesWhatDoesNotFitAndAutoSaysWhatItTook(t *testing.T) {
 	// The strongest protection survives as many losses as 6+3 does, or else that of all nodes but one.
 	for nodes, losses := range map[int]int{1: 0, 3: 2, 6: 3} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
-			cluster := start(t, nodes)
-			c, data := cluster.Client(), content("large", 2*mib)
+			cluster := scene.Start(t, nodes)
+			c, data := cluster.Client(), scene.Content("large", 2*mib)
 			cluster.Varve("ns", "create", "tiles", "--protection", "erasure").Fails(t, client.Invalid)
 			cluster.Varve("ns", "create", "tiles", "--copies", fmt.Sprint(nodes+1)).Fails(t, client.Invalid)
 			if nodes < 5 {
@@ -201,28 +202,28 @@ func TestASmallClusterRefusesWhatDoesNotFitAndAutoSaysWhatItTook(t *testing.T) {
 
 			said := cluster.Run(harness.Command{Args: []string{"ns", "create", "tiles"}}).OK(t).Stdout
 			cluster.Varve("ns", "set", "tiles", "--stripe", "6+3").Fails(t, client.Invalid)
-			put(t, c, "tiles/a", data)
-			stat, err := c.Stat(t.Context(), address(t, "tiles/a"))
+			scene.Put(t, c, "tiles/a", data)
+			stat, err := c.Stat(t.Context(), scene.Address(t, "tiles/a"))
 			must(t, err)
 			block := stat.Blocks[0]
-			if notes := describe(t, c, "tiles").Notes; len(notes) == 0 || !strings.Contains(said, "6+3") || !strings.Contains(said, block.Protection) {
+			if notes := scene.Describe(t, c, "tiles").Notes; len(notes) == 0 || !strings.Contains(said, "6+3") || !strings.Contains(said, block.Protection) {
 				t.Errorf("blocks are kept as %s; the command said %q, and the notes are %q", block.Protection, said, notes)
 			}
 			for _, holder := range block.Nodes[:losses] {
-				for _, file := range storeFiles(cluster, holder, "large") {
+				for _, file := range scene.StoreFiles(cluster, holder, "large") {
 					flip(t, file, 100*kib)
 				}
 			}
-			wantFile(t, c, "tiles/a", data)
+			scene.WantFile(t, c, "tiles/a", data)
 		})
 	}
 }
 
 func TestAFullDiskRefusesWritesAndStillReads(t *testing.T) {
-	cluster := start(t, 4)
-	c, data := cluster.Client(), content("kept", 2*mib)
-	create(t, c, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
-	publish(t, c, "tiles", client.Put("kept", client.Bytes(data)), client.Put("spare", client.Bytes(data[1:])))
+	cluster := scene.Start(t, 4)
+	c, data := cluster.Client(), scene.Content("kept", 2*mib)
+	scene.Create(t, c, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
+	scene.Publish(t, c, "tiles", client.Put("kept", client.Bytes(data)), client.Put("spare", client.Bytes(data[1:])))
 	restart := func(name string, flags ...string) {
 		cluster.Stop(name)
 		cluster.RestartWith(name, flags...)
@@ -232,27 +233,27 @@ func TestAFullDiskRefusesWritesAndStillReads(t *testing.T) {
 
 	restart("n1", allOfIt)
 	for _, size := range []int{100, 2 * mib} {
-		put(t, c, "tiles/around", content("around", size))
-		if nodes := onlyBlock(t, c, "tiles/around", "3x", 3).Nodes; slices.Contains(nodes, "n1") {
+		scene.Put(t, c, "tiles/around", scene.Content("around", size))
+		if nodes := scene.OnlyBlock(t, c, "tiles/around", "3x", 3).Nodes; slices.Contains(nodes, "n1") {
 			t.Errorf("n1 is full, and the block lies on %v", nodes)
 		}
 	}
 	// Two stores have room, and two copies are not what was asked for.
 	restart("n2", allOfIt)
 	for _, size := range []int64{100, 2 * mib} {
-		cluster.Varve("put", localFile(t, "refused", size), "varve://tiles/refused").Fails(t, client.Full)
+		cluster.Varve("put", scene.LocalFile(t, "refused", size), "varve://tiles/refused").Fails(t, client.Full)
 	}
 	for _, endpoint := range cluster.Endpoints() {
-		r := send(t, http.MethodPut, endpoint+"/v1/files/tiles/refused", []byte("refused"))
-		if wantCode(t, "a PUT", r.failure(), client.Full); r.header.Get("Retry-After") == "" {
+		r := scene.Send(t, http.MethodPut, endpoint+"/v1/files/tiles/refused", []byte("refused"))
+		if scene.WantCode(t, "a PUT", r.Failure(), client.Full); r.Header.Get("Retry-After") == "" {
 			t.Error("the refusal does not say when to retry")
 		}
 	}
-	wantTree(t, c, "tiles", 3, "around", "kept", "spare")
+	scene.WantTree(t, c, "tiles", 3, "around", "kept", "spare")
 	wantProblem(t, cluster, "warn", "n2")
-	wantFile(t, c, "tiles/kept", data)
+	scene.WantFile(t, c, "tiles/kept", data)
 	wantCommit(t, cluster.Varve("rm", "varve://tiles/spare"), 4, false)
 
 	restart("n2")
-	put(t, c, "tiles/room", content("room", 2*mib))
+	scene.Put(t, c, "tiles/room", scene.Content("room", 2*mib))
 }

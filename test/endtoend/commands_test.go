@@ -13,10 +13,11 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 func TestEverydayCommands(t *testing.T) {
-	cluster := start(t, 12, keepCopies)
+	cluster := scene.Start(t, 12, scene.KeepCopies)
 	for name, test := range map[string]func(*testing.T, shell){
 		"history": readsAtAnyVersion, "conditions": conditionsAreConflicts, "stat": statDescribesBlocks, "ranges": catTakesRanges,
 		"folders": foldersAreCopiedMovedAndRemoved, "snapshots": snapshotsNeverChange, "namespaces": namespacesComeAndGo,
@@ -83,7 +84,7 @@ func conditionsAreConflicts(t *testing.T, s shell) {
 
 func statDescribesBlocks(t *testing.T, s shell) {
 	zones := map[any]string{}
-	for _, node := range status(t, s.cluster.Client()).Nodes {
+	for _, node := range scene.Status(t, s.cluster.Client()).Nodes {
 		zones[node.Name] = node.Zone
 	}
 	for i, want := range []struct {
@@ -94,7 +95,7 @@ func statDescribesBlocks(t *testing.T, s shell) {
 		// These are the bytes of the first file, whose three copies are weaker than what is now asked.
 		{"erasure", "6+3", mib - 1, 9, 3},
 	} {
-		data, file := content("stat", want.size), fmt.Sprint("~/", i)
+		data, file := scene.Content("stat", want.size), fmt.Sprint("~/", i)
 		s.put(string(data), file, "--protection", want.asked, "--content-type", "image/tiff", "--meta", "sensor=ünï =&", "--meta", "Band=4").OK(t)
 		stat := wantJSON(t, s.run("stat", file), object{
 			"path": fmt.Sprint(i), "size": want.size, "version": i + 1, "blocks": nil,
@@ -120,7 +121,7 @@ func statDescribesBlocks(t *testing.T, s shell) {
 func catTakesRanges(t *testing.T, s shell) {
 	s.run("ns", "create", "blocks", "--block-size", "64KiB").OK(t)
 	const file, size = "varve://blocks/a", 3*64*kib + 17
-	text := string(content("ranges", size))
+	text := string(scene.Content("ranges", size))
 	s.put(text, file).OK(t)
 	for spec, want := range map[string]string{
 		"0-0": text[:1], "5-9": text[5:10], "65535-65536": text[65535:65537], "10000-190000": text[10000:190001],
@@ -209,8 +210,8 @@ func namespacesComeAndGo(t *testing.T, s shell) {
 	// Every gateway must follow the change, and then the deletion, whatever it has cached.
 	for _, gateway := range s.cluster.Names() {
 		c := s.cluster.Client(gateway)
-		put(t, c, s.namespace+"/"+gateway, []byte(gateway))
-		onlyBlock(t, c, s.namespace+"/"+gateway, "6+3", 9)
+		scene.Put(t, c, s.namespace+"/"+gateway, []byte(gateway))
+		scene.OnlyBlock(t, c, s.namespace+"/"+gateway, "6+3", 9)
 	}
 	s.run("ns", "rm", s.namespace).OK(t)
 	s.run("ns", "show", s.namespace).Fails(t, client.NotFound)
@@ -224,7 +225,7 @@ func namespacesComeAndGo(t *testing.T, s shell) {
 		s.run("--endpoint", s.cluster.Node(gateway).Endpoint, "cat", "~/a").Fails(t, client.NotFound)
 		wantCommit(t, s.put("x", "~/b", "--config", s.cluster.ConfigFor(gateway)), uint64(i+1), false)
 	}
-	if ns := describe(t, s.cluster.Client(), s.namespace); len(ns.Replicas) != 5 {
+	if ns := scene.Describe(t, s.cluster.Client(), s.namespace); len(ns.Replicas) != 5 {
 		t.Errorf("five replicas were asked for: %v", ns.Replicas)
 	}
 }
@@ -243,7 +244,7 @@ func getStaysInItsFolder(t *testing.T, s shell) {
 }
 
 func badUsageIsInvalid(t *testing.T, s shell) {
-	file, folder := localFile(t, "usage", 10), tree{"a": 1}.write(t)
+	file, folder := scene.LocalFile(t, "usage", 10), tree{"a": 1}.write(t)
 	for _, args := range [][]string{
 		{"frobnicate"}, {"ns"}, {"put", file}, {"put", "--frobnicate", file, "~/a"}, {"put", file, "tiles/a"}, {"put", file, "varve://"},
 		{"put", file + ".absent", "~/a"}, {"put", folder, "~/a"}, {"put", file, "~/../a"}, {"put", file, "~/a//b"},
@@ -253,23 +254,23 @@ func badUsageIsInvalid(t *testing.T, s shell) {
 	} {
 		s.run(args...).Fails(t, client.Invalid)
 	}
-	wantTree(t, s.cluster.Client(), s.namespace, 0)
+	scene.WantTree(t, s.cluster.Client(), s.namespace, 0)
 }
 
 func TestStatusExitsZeroWhateverTheHealth(t *testing.T) {
-	cluster := start(t, 12, "--repair-after=1h")
+	cluster := scene.Start(t, 12, "--repair-after=1h")
 	c := cluster.Client()
-	create(t, c, "tiles", client.CreateOptions{})
-	put(t, c, "tiles/a", content("a", 2*mib))
+	scene.Create(t, c, "tiles", client.CreateOptions{})
+	scene.Put(t, c, "tiles/a", scene.Content("a", 2*mib))
 	healthy := object{"health": "ok", "nodes_up": 12, "nodes_down": 0, "packs_degraded": 0, "packs_lost": 0}
 	wantJSON(t, cluster.Varve("status"), healthy)
 
-	victim := onlyBlock(t, c, "tiles/a", "6+3", 9).Nodes[0]
+	victim := scene.OnlyBlock(t, c, "tiles/a", "6+3", 9).Nodes[0]
 	cluster.Kill(victim)
 	cluster.AwaitMap()
 	wantProblem(t, cluster, "warn", victim)
 	wantJSON(t, cluster.Varve("status"), object{"nodes_up": 11, "nodes_down": 1, "packs_degraded": 1, "packs_lost": 0})
-	revive(t, cluster, victim)
+	scene.Revive(t, cluster, victim)
 	wantJSON(t, cluster.Varve("status"), healthy)
 
 	// Frozen gateways take connections and say nothing, and --timeout must still hold.
@@ -278,5 +279,5 @@ func TestStatusExitsZeroWhateverTheHealth(t *testing.T) {
 		t.Error(result)
 	}
 	cluster.Kill(cluster.Names()...)
-	cluster.Varve("--retry-for=1s", "put", localFile(t, "b", 10), "varve://tiles/b").Fails(t, client.Unavailable)
+	cluster.Varve("--retry-for=1s", "put", scene.LocalFile(t, "b", 10), "varve://tiles/b").Fails(t, client.Unavailable)
 }

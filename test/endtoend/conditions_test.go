@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 const writers = 64
@@ -48,7 +49,7 @@ func onlyWinner(t *testing.T, failures []error) int {
 		if err == nil {
 			winners = append(winners, i)
 		} else {
-			wantCode(t, fmt.Sprint("writer ", i), err, client.Conflict)
+			scene.WantCode(t, fmt.Sprint("writer ", i), err, client.Conflict)
 		}
 	}
 	if len(winners) != 1 {
@@ -67,7 +68,7 @@ type condition struct {
 }
 
 func conditions() []condition {
-	putMine := func(mine string) client.Change { return client.Put("prize", client.Bytes(content(mine, 2000))) }
+	putMine := func(mine string) client.Change { return client.Put("prize", client.Bytes(scene.Content(mine, 2000))) }
 	return []condition{
 		{name: "put-if-absent", change: func(_ uint64, mine string) client.Change { return putMine(mine).IfAbsent() }},
 		{name: "put-if-version", taken: true, change: func(head uint64, mine string) client.Change { return putMine(mine).IfVersion(head) }},
@@ -81,11 +82,11 @@ func conditions() []condition {
 }
 
 func TestOf64WritersOnOneConditionExactlyOneSucceeds(t *testing.T) {
-	cluster := start(t, 12)
+	cluster := scene.Start(t, 12)
 	c, clients := cluster.Client(), newContest(cluster)
 	for _, kind := range conditions() {
 		t.Run(kind.name, func(t *testing.T) {
-			create(t, c, kind.name, client.CreateOptions{})
+			scene.Create(t, c, kind.name, client.CreateOptions{})
 			for range 5 {
 				kind.compete(t, c, clients)
 			}
@@ -97,26 +98,26 @@ func (kind condition) compete(t *testing.T, c *client.Client, clients contest) {
 	mine := func(writer int) string { return fmt.Sprint("entries/", writer) }
 	setup := []client.Change{client.Delete("").Recursive().MissingOK()}
 	for writer := range writers {
-		setup = append(setup, client.Put(mine(writer), client.Bytes(content(mine(writer), 2000))))
+		setup = append(setup, client.Put(mine(writer), client.Bytes(scene.Content(mine(writer), 2000))))
 	}
 	if kind.taken {
-		setup = append(setup, client.Put("prize", client.Bytes(content("first", 2000))))
+		setup = append(setup, client.Put("prize", client.Bytes(scene.Content("first", 2000))))
 	}
-	head := publish(t, c, kind.name, setup...)
+	head := scene.Publish(t, c, kind.name, setup...)
 	var options client.PublishOptions
 	if kind.ifHead {
 		options.IfHead = &head
 	}
 	// Each commit also has a path of its own, which shows if a part of a loser's commit is applied.
 	outcomes, failures := clients.run(func(c *client.Client, writer int) (client.Outcome, error) {
-		mark := client.Put(fmt.Sprint("marks/", writer), client.Bytes(content(fmt.Sprint(head, writer), 100)))
+		mark := client.Put(fmt.Sprint("marks/", writer), client.Bytes(scene.Content(fmt.Sprint(head, writer), 100)))
 		return c.Publish(t.Context(), kind.name, []client.Change{kind.change(head, mine(writer)), mark}, options)
 	})
 	winner := onlyWinner(t, failures)
-	if now := describe(t, c, kind.name).Head; outcomes[winner].Version != head+1 || now != head+1 {
+	if now := scene.Describe(t, c, kind.name).Head; outcomes[winner].Version != head+1 || now != head+1 {
 		t.Errorf("from version %d, the winner made %d and the head is %d", head, outcomes[winner].Version, now)
 	}
-	if marks := paths(t, c, kind.name+"/marks/"); !slices.Equal(marks, []string{fmt.Sprint("marks/", winner)}) {
+	if marks := scene.Paths(t, c, kind.name+"/marks/"); !slices.Equal(marks, []string{fmt.Sprint("marks/", winner)}) {
 		t.Errorf("writer %d won, and the marks are %v", winner, marks)
 	}
 	for _, err := range failures {
@@ -126,17 +127,17 @@ func (kind condition) compete(t *testing.T, c *client.Client, clients contest) {
 	}
 	switch kind.name {
 	case "delete-if-version":
-		_, err := c.Stat(t.Context(), address(t, kind.name+"/prize"))
-		wantCode(t, "the deleted path", err, client.NotFound)
+		_, err := c.Stat(t.Context(), scene.Address(t, kind.name+"/prize"))
+		scene.WantCode(t, "the deleted path", err, client.NotFound)
 	case "same-bytes-if-version":
-		wantFile(t, c, kind.name+"/prize", content("first", 2000))
+		scene.WantFile(t, c, kind.name+"/prize", scene.Content("first", 2000))
 	default:
-		wantFile(t, c, kind.name+"/prize", content(mine(winner), 2000))
+		scene.WantFile(t, c, kind.name+"/prize", scene.Content(mine(winner), 2000))
 	}
 }
 
 func TestOf64WritersOfOneNameOrKeyExactlyOneIsApplied(t *testing.T) {
-	cluster := start(t, 12)
+	cluster := scene.Start(t, 12)
 	c, clients := cluster.Client(), newContest(cluster)
 	_, failures := clients.run(func(c *client.Client, _ int) (client.Outcome, error) {
 		_, err := c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
@@ -151,7 +152,7 @@ func TestOf64WritersOfOneNameOrKeyExactlyOneIsApplied(t *testing.T) {
 	if firsts := slices.DeleteFunc(outcomes, func(o client.Outcome) bool { return o == client.Outcome{Version: 1, Replayed: true} }); !slices.Equal(firsts, []client.Outcome{{Version: 1}}) {
 		t.Errorf("beside replays of version 1, one key gave %+v", firsts)
 	}
-	wantTree(t, c, "tiles", 1, "once")
+	scene.WantTree(t, c, "tiles", 1, "once")
 
 	// Commits on different paths never conflict, and each makes a version of its own.
 	outcomes, failures = clients.run(func(c *client.Client, writer int) (client.Outcome, error) {
@@ -168,7 +169,7 @@ func TestOf64WritersOfOneNameOrKeyExactlyOneIsApplied(t *testing.T) {
 		return c.CreateSnapshot(t.Context(), "tiles", client.VersionRef(uint64(writer+1)), "paper")
 	})
 	winner := onlyWinner(t, failures)
-	if files := paths(t, c, "tiles@paper"); len(files) != winner+1 {
+	if files := scene.Paths(t, c, "tiles@paper"); len(files) != winner+1 {
 		t.Errorf("the snapshot of version %d has %d files", winner+1, len(files))
 	}
 }

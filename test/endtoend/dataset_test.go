@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // tree has the size of each file, by a path that is also the seed of its content.
@@ -26,7 +27,7 @@ func dataset() tree {
 			files[fmt.Sprint("edges/", size)] = size
 		}
 	}
-	random := rand.New(seeded("sizes"))
+	random := rand.New(scene.Seeded("sizes"))
 	for i := 0; len(files) < 2000; i++ {
 		files[fmt.Sprintf("%d/%02d/tile-%d.tif", 2020+i%7, i%12, i)] = int64(math.Exp2(random.Float64() * 19))
 	}
@@ -37,7 +38,7 @@ func (files tree) write(t *testing.T) string {
 	t.Helper()
 	dir := t.TempDir()
 	for path, size := range files {
-		writeLocal(t, filepath.Join(dir, path), path, size)
+		scene.WriteLocal(t, filepath.Join(dir, path), path, size)
 	}
 	return dir
 }
@@ -53,7 +54,7 @@ func (files tree) wantIn(t *testing.T, dir string) {
 		path := local[len(dir)+1:]
 		if size, ok := files[path]; !ok {
 			t.Errorf("%q was never published", path)
-		} else if hashOfFile(t, local) != hashOf(t, io.LimitReader(seeded(path), size)) {
+		} else if hashOfFile(t, local) != hashOf(t, io.LimitReader(scene.Seeded(path), size)) {
 			t.Errorf("%q came back with other bytes", path)
 		}
 		found++
@@ -90,7 +91,7 @@ func hashOfFile(t *testing.T, path string) string {
 }
 
 func TestATreeOf2000FilesIsOneVersionAndOutlivesKillingEveryNode(t *testing.T) {
-	cluster := start(t, 12)
+	cluster := scene.Start(t, 12)
 	c, files := cluster.Client(), dataset()
 	cluster.Varve("ns", "create", "tiles").OK(t)
 	source := files.write(t)
@@ -104,20 +105,20 @@ func TestATreeOf2000FilesIsOneVersionAndOutlivesKillingEveryNode(t *testing.T) {
 			t.Errorf("the listing has %+v", file)
 		}
 	}
-	if ns := describe(t, c, "tiles"); len(listed) != 2000 || ns.Head != 1 || ns.Files != 2000 {
+	if ns := scene.Describe(t, c, "tiles"); len(listed) != 2000 || ns.Head != 1 || ns.Files != 2000 {
 		t.Fatalf("%d files are listed, and the namespace is %+v", len(listed), ns)
 	}
 	files.wantAt(t, cluster, "varve://tiles/set/")
 
 	// The last commit is killed as soon as it is acknowledged.
-	put(t, c, "tiles/last", content("last", 3*mib))
+	scene.Put(t, c, "tiles/last", scene.Content("last", 3*mib))
 	cluster.Kill(cluster.Names()...)
 	cluster.Restart(cluster.Names()...)
-	awaitServing(t, c, "tiles")
+	scene.AwaitServing(t, c, "tiles")
 	files.wantAt(t, cluster, "varve://tiles/set/")
-	wantFile(t, c, "tiles/last", content("last", 3*mib))
+	scene.WantFile(t, c, "tiles/last", scene.Content("last", 3*mib))
 	cluster.Varve("verify", "varve://tiles@v1").OK(t)
-	if version := put(t, c, "tiles/after", content("after", 3*mib)); version != 3 {
+	if version := scene.Put(t, c, "tiles/after", scene.Content("after", 3*mib)); version != 3 {
 		t.Errorf("the first commit after the crash made version %d, not 3", version)
 	}
 }
@@ -136,7 +137,7 @@ func TestA2GiBFilePassesThroughWithNoProcessOver1GiB(t *testing.T) {
 	// One gateway takes it all, which is the worst case for its memory.
 	gateway := "--endpoint=" + cluster.Node("n1").Endpoint
 	cluster.Varve("ns", "create", "models").OK(t)
-	local := localFile(t, "checkpoint", 2*gib)
+	local := scene.LocalFile(t, "checkpoint", 2*gib)
 	want := hashOfFile(t, local)
 	wantModest("put", cluster.Varve(gateway, "put", local, "varve://models/checkpoint").OK(t).PeakBytes)
 	must(t, os.Remove(local))
@@ -154,7 +155,7 @@ func TestA2GiBFilePassesThroughWithNoProcessOver1GiB(t *testing.T) {
 	}
 
 	// From a pipe, nobody knows the size in advance.
-	piped := harness.Command{Args: []string{gateway, "put", "-", "varve://models/piped"}, Stdin: io.LimitReader(seeded("piped"), 2*gib)}
+	piped := harness.Command{Args: []string{gateway, "put", "-", "varve://models/piped"}, Stdin: io.LimitReader(scene.Seeded("piped"), 2*gib)}
 	wantModest("put from a pipe", cluster.Run(piped).OK(t).PeakBytes)
 	var verified struct{ Bytes int64 }
 	result := cluster.Varve(gateway, "verify", "varve://models/piped")

@@ -13,6 +13,7 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 
 // landing is a large commit on its way.
 type landing struct {
-	*scene
+	*scene.Scene
 	txn  string
 	base uint64
 	done chan error
@@ -35,26 +36,26 @@ type landing struct {
 // stage makes a transaction that writes "new/" and deletes "old".
 func stage(t *testing.T, cluster *harness.Cluster) landing {
 	t.Helper()
-	s := sceneOn(t, cluster, client.CreateOptions{Settings: keeping(1)})
-	s.fill("", "seed/", 1)
-	l := landing{scene: s, base: s.commit(text("old", "old")), done: make(chan error, 1)}
-	l.txn = s.begin(longTTL)
+	s := scene.On(t, cluster, client.CreateOptions{Settings: scene.Keeping(1)})
+	fill(s, "", "seed/", 1)
+	l := landing{Scene: s, base: s.Commit(text("old", "old")), done: make(chan error, 1)}
+	l.txn = s.Begin(scene.LongTTL)
 	for i := range landingThousands {
-		s.write(l.txn, copying("seed/", "", fmt.Sprintf("new/%02d/", i)))
+		s.Write(l.txn, scene.Copying("seed/", "", fmt.Sprintf("new/%02d/", i)))
 	}
-	s.write(l.txn, deletion("old"))
+	s.Write(l.txn, scene.Deletion("old"))
 	return l
 }
 
 // send commits it through all gateways.
 func (l landing) send() {
-	_, err := l.c.Transaction("tiles", l.txn).Commit(l.t.Context(), client.PublishOptions{Message: largeMessage})
+	_, err := l.C.Transaction("tiles", l.txn).Commit(l.T.Context(), client.PublishOptions{Message: largeMessage})
 	l.done <- err
 }
 
 func land(t *testing.T) landing {
 	t.Helper()
-	l := stage(t, start(t, 5, hasty()...))
+	l := stage(t, scene.Start(t, 5, scene.Hasty()...))
 	go l.send()
 	return l
 }
@@ -63,7 +64,7 @@ func land(t *testing.T) landing {
 // keeps them from its followers.
 func landUntilChecking(t *testing.T) (landing, *harness.Trap) {
 	t.Helper()
-	cluster := start(t, 5, hasty()...)
+	cluster := scene.Start(t, 5, scene.Hasty()...)
 	cluster.Tap()
 	l := stage(t, cluster)
 	var commitIndex atomic.Uint64
@@ -79,7 +80,7 @@ func landUntilChecking(t *testing.T) (landing, *harness.Trap) {
 	go l.send()
 	harness.Eventually(t, "a follower to be checking the commit, and the log to stop", func() error {
 		caught := trap.Caught()
-		return unless(len(caught) > 0 && slices.ContainsFunc(without(l.ns.Replicas, caught[0].From), l.checking), "%d messages are held", len(caught))
+		return unless(len(caught) > 0 && slices.ContainsFunc(scene.Without(l.Tiles.Replicas, caught[0].From), l.checking), "%d messages are held", len(caught))
 	})
 	return l, trap
 }
@@ -93,7 +94,7 @@ func (l landing) entriesIn(m harness.Message) map[uint64][]byte {
 	entries := map[uint64][]byte{}
 	for _, message := range batch.Messages {
 		for i, entry := range message.Entries {
-			if message.Group == l.ns.ID {
+			if message.Group == l.Tiles.ID {
 				entries[message.Index+1+uint64(i)] = entry.Data
 			}
 		}
@@ -103,56 +104,56 @@ func (l landing) entriesIn(m harness.Message) map[uint64][]byte {
 
 // overtake commits a change, and lets the log go on once the leader has taken it.
 func (l landing) overtake(trap *harness.Trap, change *varvepb.Change) (version uint64) {
-	l.t.Helper()
-	id, outcome, done := l.newID(), &varvepb.Outcome{}, make(chan error, 1)
-	go func() { done <- l.call("Commit", commitOf("tiles", id, change), outcome) }()
-	harness.Eventually(l.t, "the small commit to enter the log", func() error {
+	l.T.Helper()
+	id, outcome, done := l.NewID(), &varvepb.Outcome{}, make(chan error, 1)
+	go func() { done <- l.Call("Commit", scene.CommitOf("tiles", id, change), outcome) }()
+	harness.Eventually(l.T, "the small commit to enter the log", func() error {
 		carries := func(m harness.Message) bool { return bytes.Contains(m.Request, id.Nonce) }
 		return unless(slices.ContainsFunc(trap.Caught(), carries), "it has not")
 	})
 	trap.Release()
-	must(l.t, <-done)
+	must(l.T, <-done)
 	return outcome.Version
 }
 
 // checking reports whether a replica has the commit, and has not yet given it a version.
 func (l landing) checking(replica string) bool {
-	answer, err := l.peer.Ask(replica, l.ns.ID, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: &pb.ListTransactions{}}})
+	answer, err := l.Peer.Ask(replica, l.Tiles.ID, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: &pb.ListTransactions{}}})
 	return err == nil && slices.ContainsFunc(answer.Transactions.GetTransactions(), func(t *varvepb.Transaction) bool { return t.State == "committing" })
 }
 
 func (l landing) published(replica string) bool {
-	_, err := l.peer.Ask(replica, l.ns.ID, &pb.Query{Ref: client.VersionRef(l.base + 1), Op: &pb.Query_List{List: &pb.List{Limit: 1}}})
+	_, err := l.Peer.Ask(replica, l.Tiles.ID, &pb.Query{Ref: client.VersionRef(l.base + 1), Op: &pb.Query_List{List: &pb.List{Limit: 1}}})
 	return err == nil
 }
 
 // await spins, since the moment is short.
 func (l landing) await(moment func(replica string) bool, replica string) {
-	l.t.Helper()
+	l.T.Helper()
 	for !moment(replica) {
 		if len(l.done) > 0 && !moment(replica) {
-			l.t.Fatalf("the commit returned %v before the moment came", <-l.done)
+			l.T.Fatalf("the commit returned %v before the moment came", <-l.done)
 		}
 	}
 }
 
 func (l landing) wantLanded(head uint64, more int) {
-	l.t.Helper()
-	awaitServing(l.t, l.c, "tiles")
+	l.T.Helper()
+	scene.AwaitServing(l.T, l.C, "tiles")
 	const files = (landingThousands + 1) * 1000
-	all, ns := paths(l.t, l.c, "tiles"), describe(l.t, l.c, "tiles")
+	all, ns := scene.Paths(l.T, l.C, "tiles"), scene.Describe(l.T, l.C, "tiles")
 	if ns.Head != head || len(all) != files+more || int(ns.Files) != len(all) || slices.Contains(all, "old") {
-		l.t.Fatalf("want version %d with %d files; version %d lists %d and counts %d", head, files+more, ns.Head, len(all), ns.Files)
+		l.T.Fatalf("want version %d with %d files; version %d lists %d and counts %d", head, files+more, ns.Head, len(all), ns.Files)
 	}
-	wantFile(l.t, l.c, fmt.Sprintf("tiles/new/%02d/000/999", landingThousands-1), []byte("999"))
-	l.wantClean()
+	scene.WantFile(l.T, l.C, fmt.Sprintf("tiles/new/%02d/000/999", landingThousands-1), []byte("999"))
+	l.WantClean()
 }
 
 func TestALargeCommitLandsOnceThoughItsLeaderDiesWhileItIsChecked(t *testing.T) {
 	l, trap := landUntilChecking(t)
-	leader := describe(t, l.c, "tiles").Leader
+	leader := scene.Describe(t, l.C, "tiles").Leader
 	l.Kill(leader)
-	if !slices.ContainsFunc(without(l.ns.Replicas, leader), l.checking) {
+	if !slices.ContainsFunc(scene.Without(l.Tiles.Replicas, leader), l.checking) {
 		t.Fatal("the commit had its version before the leader could be stopped")
 	}
 	trap.Drop()
@@ -164,8 +165,8 @@ func TestALargeCommitLandsOnceThoughItsLeaderDiesWhileItIsChecked(t *testing.T) 
 
 func TestALargeCommitStaysWholeThoughEveryNodeDiesWhileItIsFolded(t *testing.T) {
 	l := land(t)
-	l.await(l.published, l.ns.Replicas[0])
-	l.restartAll()
+	l.await(l.published, l.Tiles.Replicas[0])
+	l.RestartAll()
 	must(t, <-l.done)
 	l.wantLanded(l.base+1, 0)
 }
@@ -174,7 +175,7 @@ func TestASmallCommitOvertakesALargeOneAndDoomsItOnlyIfTheyShareAPath(t *testing
 	for _, path := range []string{"apart", "new/00/000/000", fmt.Sprintf("new/%02d/000/999", landingThousands-1)} {
 		t.Run(path, func(t *testing.T) {
 			l, trap := landUntilChecking(t)
-			if version := l.overtake(trap, copying("old", "", path)); version != l.base+1 {
+			if version := l.overtake(trap, scene.Copying("old", "", path)); version != l.base+1 {
 				t.Fatalf("the small commit waited for the large one, and made version %d", version)
 			}
 			if path == "apart" {
@@ -182,23 +183,23 @@ func TestASmallCommitOvertakesALargeOneAndDoomsItOnlyIfTheyShareAPath(t *testing
 				l.wantLanded(l.base+2, 1)
 				return
 			}
-			wantSays(t, "the large commit", <-l.done, client.Conflict, path)
-			wantPaths(t, l.c, "tiles/new/", path)
-			wantFile(t, l.c, "tiles/old", []byte("old"))
-			l.wantClean()
+			scene.WantSays(t, "the large commit", <-l.done, client.Conflict, path)
+			wantPaths(t, l.C, "tiles/new/", path)
+			scene.WantFile(t, l.C, "tiles/old", []byte("old"))
+			l.WantClean()
 		})
 	}
 }
 
 func TestACommitOverALargeOneThatIsStillBeingFoldedComesAfterIt(t *testing.T) {
 	l := land(t)
-	l.await(l.published, l.ns.Replicas[0])
+	l.await(l.published, l.Tiles.Replicas[0])
 	overwritten, deleted := fmt.Sprintf("new/%02d/000/997", landingThousands-1), fmt.Sprintf("new/%02d/000/998", landingThousands-1)
 	conditional := text(overwritten, "later")
 	conditional.IfVersion = new(l.base + 1)
-	l.commit(conditional, deletion(deleted))
+	l.Commit(conditional, scene.Deletion(deleted))
 	must(t, <-l.done)
-	harness.Eventually(t, "the large commit's version to expire", func() error { return unless(l.show().Oldest == l.base+2, "it has not") })
-	wantFile(t, l.c, "tiles/"+overwritten, []byte("later"))
+	harness.Eventually(t, "the large commit's version to expire", func() error { return unless(l.Show().Oldest == l.base+2, "it has not") })
+	scene.WantFile(t, l.C, "tiles/"+overwritten, []byte("later"))
 	l.wantLanded(l.base+2, -1)
 }

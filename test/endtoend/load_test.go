@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // It runs alone, so that its figures say something. Only the amount of data and the duration are scaled down.
@@ -35,7 +36,7 @@ func TestThePublishWorkloadGetsNoWrongAnswerOn200Namespaces(t *testing.T) {
 			t.Errorf("the group %s has %+v", name, group)
 		}
 	}
-	if got := status(t, cluster.Client()); got.Namespaces < 200 {
+	if got := scene.Status(t, cluster.Client()); got.Namespaces < 200 {
 		t.Errorf("the load ran on %d namespaces", got.Namespaces)
 	}
 }

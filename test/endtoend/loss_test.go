@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // stripe is a cluster that holds one 6+3 block, as the file tiles/block and in the snapshot "cited".
@@ -26,21 +27,21 @@ type stripe struct {
 
 func newStripe(t *testing.T, size int) stripe {
 	t.Helper()
-	s := stripe{Cluster: start(t, 12, noRepair), data: content("block", size)}
+	s := stripe{Cluster: scene.Start(t, 12, scene.NoRepair), data: scene.Content("block", size)}
 	s.client = s.Client()
-	s.replicas = create(t, s.client, "tiles", client.CreateOptions{Replicas: 5}).Replicas
-	put(t, s.client, "tiles/block", s.data)
-	snapshot(t, s.client, "tiles", "cited")
+	s.replicas = scene.Create(t, s.client, "tiles", client.CreateOptions{Replicas: 5}).Replicas
+	scene.Put(t, s.client, "tiles/block", s.data)
+	scene.Snapshot(t, s.client, "tiles", "cited")
 	// Whichever majority logs this commit knows that the snapshot is committed.
-	put(t, s.client, "tiles/other", nil)
-	s.holders = onlyBlock(t, s.client, "tiles/block", "6+3", 9).Nodes
+	scene.Put(t, s.client, "tiles/other", nil)
+	s.holders = scene.OnlyBlock(t, s.client, "tiles/block", "6+3", 9).Nodes
 	return s
 }
 
 // shardFiles are the large shards that a holder has: one, unless a late send left it another.
 func (s stripe) shardFiles(t *testing.T, holder string) []string {
 	t.Helper()
-	files := storeFiles(s.Cluster, holder, "large")
+	files := scene.StoreFiles(s.Cluster, holder, "large")
 	if len(files) == 0 {
 		t.Fatalf("%s is said to hold a shard, and has none on its disk", holder)
 	}
@@ -51,7 +52,7 @@ func (s stripe) shardFiles(t *testing.T, holder string) []string {
 func (s stripe) wantRefused(t *testing.T, code string) {
 	t.Helper()
 	gateway := s.Node(s.Running()[0]).Endpoint
-	wantCode(t, "GET", send(t, http.MethodGet, gateway+"/v1/files/tiles/block", nil).failure(), code)
+	scene.WantCode(t, "GET", scene.Send(t, http.MethodGet, gateway+"/v1/files/tiles/block", nil).Failure(), code)
 
 	local := filepath.Join(t.TempDir(), "block")
 	s.Varve("--retry-for=2s", "get", "varve://tiles/block", local).Fails(t, code)
@@ -76,30 +77,30 @@ func TestABlockReadsWithThreeOfItsStoresKilled(t *testing.T) {
 		s.Kill(lost...)
 		// The three may be a majority of the namespace's replicas too. A snapshot does not need one.
 		file := "tiles/block"
-		if len(without(s.replicas, lost...)) < 3 {
+		if len(scene.Without(s.replicas, lost...)) < 3 {
 			file = "tiles@cited/block"
 		}
-		wantFile(t, s.client, file, s.data)
+		scene.WantFile(t, s.client, file, s.data)
 		for shard := range 6 {
-			wantRange(t, s.client, file, s.data, max(0, shard*fullShard-1000), 2000)
+			scene.WantRange(t, s.client, file, s.data, max(0, shard*fullShard-1000), 2000)
 		}
-		revive(t, s.Cluster, lost...)
-		awaitServing(t, s.client, "tiles")
+		scene.Revive(t, s.Cluster, lost...)
+		scene.AwaitServing(t, s.client, "tiles")
 	}
 }
 
 func TestABlockReadsWithThreeOfItsStoresFrozen(t *testing.T) {
 	s := newStripe(t, 8*mib)
-	frozen := expendable(t, s.Cluster, s.holders, 3, s.replicas)
+	frozen := scene.Expendable(t, s.Cluster, s.holders, 3, s.replicas)
 	s.Pause(frozen...)
-	wantFile(t, s.client, "tiles/block", s.data)
-	wantRange(t, s.client, "tiles/block", s.data, 100, 100)
+	scene.WantFile(t, s.client, "tiles/block", s.data)
+	scene.WantRange(t, s.client, "tiles/block", s.data, 100, 100)
 }
 
 func TestEveryThreeShardsOfNineCanBeLostAndNoFour(t *testing.T) {
 	s := newStripe(t, 3*mib+1)
 	url := s.Node("n1").Endpoint + "/v1/files/tiles/block"
-	readWithout := func(lost []string) reply {
+	readWithout := func(lost []string) scene.Reply {
 		for _, holder := range lost {
 			for _, file := range s.shardFiles(t, holder) {
 				aside := filepath.Join(s.Dir(), filepath.Base(file))
@@ -107,35 +108,35 @@ func TestEveryThreeShardsOfNineCanBeLostAndNoFour(t *testing.T) {
 				defer func() { must(t, os.Rename(aside, file)) }()
 			}
 		}
-		return send(t, http.MethodGet, url, nil)
+		return scene.Send(t, http.MethodGet, url, nil)
 	}
-	for lost := range subsets(s.holders, 3) {
-		if r := readWithout(lost); r.failure() != nil || !bytes.Equal(r.body, s.data) {
-			t.Fatalf("without the shards on %v of %v, the read gave %d bytes and %v", lost, s.holders, len(r.body), r.failure())
+	for lost := range scene.Subsets(s.holders, 3) {
+		if r := readWithout(lost); r.Failure() != nil || !bytes.Equal(r.Body, s.data) {
+			t.Fatalf("without the shards on %v of %v, the read gave %d bytes and %v", lost, s.holders, len(r.Body), r.Failure())
 		}
 	}
-	for lost := range subsets(s.holders, 4) {
-		wantCode(t, fmt.Sprint("a read without the shards on ", lost), readWithout(lost).failure(), client.Damaged)
+	for lost := range scene.Subsets(s.holders, 4) {
+		scene.WantCode(t, fmt.Sprint("a read without the shards on ", lost), readWithout(lost).Failure(), client.Damaged)
 	}
 }
 
 func TestWithFourStoresKilledABlockIsUnavailableUntilOneReturns(t *testing.T) {
 	s := newStripe(t, fullBlock)
-	lost := expendable(t, s.Cluster, s.holders, 4, s.replicas, status(t, s.client).RootReplicas)
+	lost := scene.Expendable(t, s.Cluster, s.holders, 4, s.replicas, scene.Status(t, s.client).RootReplicas)
 	s.Kill(lost...)
 	// The shards are still on their disks, so to call the file damaged would be false.
 	s.wantRefused(t, client.Unavailable)
 	s.AwaitMap()
-	if got := status(t, s.client); got.Health != "error" || got.PacksLost != 1 || got.NodesDown != 4 {
+	if got := scene.Status(t, s.client); got.Health != "error" || got.PacksLost != 1 || got.NodesDown != 4 {
 		t.Errorf("with a pack out of reach, the status is %+v", got)
 	}
 	s.Restart(lost[0])
-	wantFile(t, s.client, "tiles/block", s.data)
+	scene.WantFile(t, s.client, "tiles/block", s.data)
 }
 
 func TestWithFourDisksWipedABlockIsDamaged(t *testing.T) {
 	s := newStripe(t, fullBlock)
-	lost := expendable(t, s.Cluster, s.holders, 4, s.replicas, status(t, s.client).RootReplicas)
+	lost := scene.Expendable(t, s.Cluster, s.holders, 4, s.replicas, scene.Status(t, s.client).RootReplicas)
 	s.Kill(lost...)
 	s.Wipe(lost...)
 	s.Restart(lost...)
@@ -143,8 +144,8 @@ func TestWithFourDisksWipedABlockIsDamaged(t *testing.T) {
 	s.wantRefused(t, client.Damaged)
 
 	// Publishing the same bytes again must store them, and not trust the row that is there.
-	put(t, s.client, "tiles/again", s.data)
-	wantFile(t, s.client, "tiles/again", s.data)
+	scene.Put(t, s.client, "tiles/again", s.data)
+	scene.WantFile(t, s.client, "tiles/again", s.data)
 }
 
 // flip changes one bit of a file in place.
@@ -171,9 +172,9 @@ func TestCorruptShardsOfAStripeNeverReachAClient(t *testing.T) {
 	// The ranges cover the flipped bit in each data shard. A range has no hash, so only the checksums guard it.
 	wantAll := func() {
 		t.Helper()
-		wantFile(t, s.client, "tiles/block", s.data)
+		scene.WantFile(t, s.client, "tiles/block", s.data)
 		for shard := range 6 {
-			wantRange(t, s.client, "tiles/block", s.data, shard*size/6+rotten-8*kib, 16*kib)
+			scene.WantRange(t, s.client, "tiles/block", s.data, shard*size/6+rotten-8*kib, 16*kib)
 		}
 	}
 	corrupt(0)
@@ -192,18 +193,18 @@ func TestCorruptShardsOfAStripeNeverReachAClient(t *testing.T) {
 
 	corrupt(3)
 	s.wantRefused(t, client.Damaged)
-	_, _, err = s.client.Read(t.Context(), address(t, "tiles/block"), client.ReadOptions{Offset: rotten - 8*kib, Length: 16 * kib})
-	wantCode(t, "a range that four shards lack", err, client.Damaged)
+	_, _, err = s.client.Read(t.Context(), scene.Address(t, "tiles/block"), client.ReadOptions{Offset: rotten - 8*kib, Length: 16 * kib})
+	scene.WantCode(t, "a range that four shards lack", err, client.Damaged)
 }
 
 func TestCorruptCopiesOfASmallFileNeverReachAClient(t *testing.T) {
-	cluster := start(t, 4, noRepair)
-	c, data := cluster.Client(), content("small", 5000)
-	create(t, c, "tiles", client.CreateOptions{})
-	put(t, c, "tiles/small", data)
+	cluster := scene.Start(t, 4, scene.NoRepair)
+	c, data := cluster.Client(), scene.Content("small", 5000)
+	scene.Create(t, c, "tiles", client.CreateOptions{})
+	scene.Put(t, c, "tiles/small", data)
 	corrupt := func(holder string) {
 		t.Helper()
-		found := slices.ContainsFunc(storeFiles(cluster, holder, "segments"), func(segment string) bool {
+		found := slices.ContainsFunc(scene.StoreFiles(cluster, holder, "segments"), func(segment string) bool {
 			stored, err := os.ReadFile(segment)
 			must(t, err)
 			at := bytes.Index(stored, data)
@@ -216,29 +217,29 @@ func TestCorruptCopiesOfASmallFileNeverReachAClient(t *testing.T) {
 			t.Fatalf("%s is said to hold a copy, and has none on its disk", holder)
 		}
 	}
-	holders := onlyBlock(t, c, "tiles/small", "3x", 3).Nodes
+	holders := scene.OnlyBlock(t, c, "tiles/small", "3x", 3).Nodes
 	corrupt(holders[0])
 	corrupt(holders[1])
 	// A gateway may prefer its own copy, so each is asked.
 	for _, gateway := range cluster.Names() {
-		wantFile(t, cluster.Client(gateway), "tiles/small", data)
-		wantRange(t, cluster.Client(gateway), "tiles/small", data, 2490, 20)
+		scene.WantFile(t, cluster.Client(gateway), "tiles/small", data)
+		scene.WantRange(t, cluster.Client(gateway), "tiles/small", data, 2490, 20)
 	}
 	corrupt(holders[2])
 	for _, endpoint := range cluster.Endpoints() {
-		wantCode(t, "GET", send(t, http.MethodGet, endpoint+"/v1/files/tiles/small", nil).failure(), client.Damaged)
-		wantCode(t, "GET of a range", send(t, http.MethodGet, endpoint+"/v1/files/tiles/small", nil, "Range", "bytes=2490-2510").failure(), client.Damaged)
+		scene.WantCode(t, "GET", scene.Send(t, http.MethodGet, endpoint+"/v1/files/tiles/small", nil).Failure(), client.Damaged)
+		scene.WantCode(t, "GET of a range", scene.Send(t, http.MethodGet, endpoint+"/v1/files/tiles/small", nil, "Range", "bytes=2490-2510").Failure(), client.Damaged)
 	}
 	cluster.Varve("cat", "varve://tiles/small").Fails(t, client.Damaged)
 }
 
 func TestALostBlockInTheMiddleOfAFileEndsTheReadWithAnError(t *testing.T) {
-	cluster := start(t, 4)
-	c, data := cluster.Client(), content("three blocks", 3*mib)
-	create(t, c, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", BlockSize: mib}})
-	put(t, c, "tiles/file", data)
+	cluster := scene.Start(t, 4)
+	c, data := cluster.Client(), scene.Content("three blocks", 3*mib)
+	scene.Create(t, c, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", BlockSize: mib}})
+	scene.Put(t, c, "tiles/file", data)
 	for _, node := range cluster.Names() {
-		for _, file := range storeFiles(cluster, node, "large") {
+		for _, file := range scene.StoreFiles(cluster, node, "large") {
 			stored, err := os.ReadFile(file)
 			must(t, err)
 			if bytes.Contains(stored, data[mib:2*mib]) {
@@ -247,12 +248,12 @@ func TestALostBlockInTheMiddleOfAFileEndsTheReadWithAnError(t *testing.T) {
 		}
 	}
 	// The headers may have gone out by then, but the body must not end as if it were whole.
-	r := send(t, http.MethodGet, cluster.Node("n1").Endpoint+"/v1/files/tiles/file", nil)
-	if r.failure() == nil || r.status == http.StatusOK && !bytes.HasPrefix(data[:mib], r.body) {
-		t.Errorf("GET gave status %d, %d bytes and %v", r.status, len(r.body), r.failure())
+	r := scene.Send(t, http.MethodGet, cluster.Node("n1").Endpoint+"/v1/files/tiles/file", nil)
+	if r.Failure() == nil || r.Status == http.StatusOK && !bytes.HasPrefix(data[:mib], r.Body) {
+		t.Errorf("GET gave status %d, %d bytes and %v", r.Status, len(r.Body), r.Failure())
 	}
-	_, _, err := c.Read(t.Context(), address(t, "tiles/file"), client.ReadOptions{})
-	wantCode(t, "the client's read", err, client.Damaged)
+	_, _, err := c.Read(t.Context(), scene.Address(t, "tiles/file"), client.ReadOptions{})
+	scene.WantCode(t, "the client's read", err, client.Damaged)
 	cluster.Varve("cat", "varve://tiles/file").Fails(t, client.Damaged)
-	wantRange(t, c, "tiles/file", data, 2*mib, mib)
+	scene.WantRange(t, c, "tiles/file", data, 2*mib, mib)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 const (
@@ -36,8 +37,8 @@ func ambushPublish(t *testing.T, cluster *harness.Cluster, namespace, gateway st
 	t.Helper()
 	c := cluster.Client(gateway)
 	for attempt := range 10 {
-		a := ambush{folder: fmt.Sprintf("try%d/", attempt), head: describe(t, c, namespace).Head}
-		a.data = content(a.folder, fullBlock)
+		a := ambush{folder: fmt.Sprintf("try%d/", attempt), head: scene.Describe(t, c, namespace).Head}
+		a.data = scene.Content(a.folder, fullBlock)
 		done := make(chan error, 1)
 		go func() {
 			_, err := c.Publish(t.Context(), namespace, []client.Change{
@@ -77,14 +78,14 @@ func killInMidWrite(t *testing.T, cluster *harness.Cluster, gateway string, done
 		return nil
 	}
 	cluster.Kill(victims[:2]...)
-	cluster.Resume(without(caught, victims[:2]...)...)
+	cluster.Resume(scene.Without(caught, victims[:2]...)...)
 	return victims[:2]
 }
 
 // receiving returns the stores that have a part of a shard on their disks, and not all of it.
 func receiving(cluster *harness.Cluster, stores []string) []string {
 	return slices.DeleteFunc(slices.Clone(stores), func(store string) bool {
-		return !slices.ContainsFunc(storeFiles(cluster, store, "temp"), func(path string) bool {
+		return !slices.ContainsFunc(scene.StoreFiles(cluster, store, "temp"), func(path string) bool {
 			info, err := os.Stat(path)
 			return err == nil && info.Size() > blankBytes && info.Size() < fullShard
 		})
@@ -92,52 +93,52 @@ func receiving(cluster *harness.Cluster, stores []string) []string {
 }
 
 func TestAPublishThatLosesTwoStoresInMidBlockEndsWithNineShardsOnLivingNodes(t *testing.T) {
-	cluster := start(t, 12, noRepair)
+	cluster := scene.Start(t, 12, scene.NoRepair)
 	c := cluster.Client()
-	ns := create(t, c, "tiles", client.CreateOptions{Replicas: 5})
+	ns := scene.Create(t, c, "tiles", client.CreateOptions{Replicas: 5})
 	a := ambushPublish(t, cluster, "tiles", "n1")
 	must(t, a.err)
-	if head := describe(t, c, "tiles").Head; head != a.head+1 {
+	if head := scene.Describe(t, c, "tiles").Head; head != a.head+1 {
 		t.Fatalf("the publish took the head from %d to %d", a.head, head)
 	}
 	file := "tiles/" + a.folder + "block"
-	holders := onlyBlock(t, c, file, "6+3", 9).Nodes
-	if len(without(holders, a.victims...)) != 9 {
+	holders := scene.OnlyBlock(t, c, file, "6+3", 9).Nodes
+	if len(scene.Without(holders, a.victims...)) != 9 {
 		t.Fatalf("the block lies on %v, though %v died before they had their shards", holders, a.victims)
 	}
-	wantFile(t, c, "tiles/"+a.folder+"note", []byte(a.folder))
+	scene.WantFile(t, c, "tiles/"+a.folder+"note", []byte(a.folder))
 
 	// A read from six shards proves all six. Two such reads, with no lost store in common, prove all nine.
-	wantFile(t, c, file, a.data)
-	lost := expendable(t, cluster, holders, 3, ns.Replicas)
+	scene.WantFile(t, c, file, a.data)
+	lost := scene.Expendable(t, cluster, holders, 3, ns.Replicas)
 	cluster.Kill(lost...)
-	wantFile(t, c, file, a.data)
+	scene.WantFile(t, c, file, a.data)
 	// The victims hold none of the nine. They return too, or a root that has crashed would wait for them (rule 8).
-	revive(t, cluster, slices.Concat(lost, a.victims)...)
-	cluster.Kill(expendable(t, cluster, without(holders, lost...), 3, ns.Replicas)...)
-	wantFile(t, c, file, a.data)
+	scene.Revive(t, cluster, slices.Concat(lost, a.victims)...)
+	cluster.Kill(scene.Expendable(t, cluster, scene.Without(holders, lost...), 3, ns.Replicas)...)
+	scene.WantFile(t, c, file, a.data)
 }
 
 func TestAPublishThatLosesTwoStoresInMidBlockAndHasNoSubstitutesShowsNothing(t *testing.T) {
-	cluster := start(t, 10, noRepair)
+	cluster := scene.Start(t, 10, scene.NoRepair)
 	c := cluster.Client()
-	create(t, c, "tiles", client.CreateOptions{Replicas: 5})
+	scene.Create(t, c, "tiles", client.CreateOptions{Replicas: 5})
 	a := ambushPublish(t, cluster, "tiles", "n1")
-	wantCode(t, "a 6+3 publish with eight stores left", a.err, client.Unavailable)
+	scene.WantCode(t, "a 6+3 publish with eight stores left", a.err, client.Unavailable)
 	wantNothing := func() {
 		t.Helper()
-		if head, files := describe(t, c, "tiles").Head, paths(t, c, "tiles/"+a.folder); head != a.head || len(files) > 0 {
+		if head, files := scene.Describe(t, c, "tiles").Head, scene.Paths(t, c, "tiles/"+a.folder); head != a.head || len(files) > 0 {
 			t.Fatalf("the failed publish took the head from %d to %d, and shows %v", a.head, head, files)
 		}
 		cluster.Varve("stat", "varve://tiles/"+a.folder+"block").Fails(t, client.NotFound)
 	}
 	wantNothing()
 
-	revive(t, cluster, a.victims...)
+	scene.Revive(t, cluster, a.victims...)
 	wantNothing()
 	// The same bytes again must not lean on what the failed write left behind.
-	put(t, c, "tiles/again", a.data)
-	holders := onlyBlock(t, c, "tiles/again", "6+3", 9).Nodes
-	cluster.Kill(expendable(t, cluster, without(holders, a.victims...), 3, describe(t, c, "tiles").Replicas)...)
-	wantFile(t, c, "tiles/again", a.data)
+	scene.Put(t, c, "tiles/again", a.data)
+	holders := scene.OnlyBlock(t, c, "tiles/again", "6+3", 9).Nodes
+	cluster.Kill(scene.Expendable(t, cluster, scene.Without(holders, a.victims...), 3, scene.Describe(t, c, "tiles").Replicas)...)
+	scene.WantFile(t, c, "tiles/again", a.data)
 }

@@ -16,15 +16,16 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/transport"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
+	"github.com/tidewater-imaging/varve/test/scene"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // noise makes random input, the same on every run.
 type noise struct{ *rand.Rand }
 
-func newNoise(seed string) noise { return noise{rand.New(seeded(seed))} }
+func newNoise(seed string) noise { return noise{rand.New(scene.Seeded(seed))} }
 
-func (n noise) bytes() []byte { return content(fmt.Sprint(n.Uint64()), 1+n.IntN(1<<n.IntN(14))) }
+func (n noise) bytes() []byte { return scene.Content(fmt.Sprint(n.Uint64()), 1+n.IntN(1<<n.IntN(14))) }
 
 // message is well-formed protobuf with arbitrary fields. It gets past the decoder, where random bytes stop.
 func (n noise) message(depth int) []byte {
@@ -56,24 +57,24 @@ func TestRandomBytesOnEveryRouteAreRefused(t *testing.T) {
 				body = n.message(3)
 			}
 			// Unknown fields are skipped, so a method that needs no argument may well succeed.
-			err := send(t, http.MethodPost, b.api+route, body, "Content-Type", contentType).failure()
+			err := scene.Send(t, http.MethodPost, b.api+route, body, "Content-Type", contentType).Failure()
 			if err != nil || route != "Status" && route != "ListNamespaces" && route != "ListNodes" {
-				wantCode(t, fmt.Sprintf("%s with %.40x", route, body), err, client.Invalid, client.NotFound, client.Conflict)
+				scene.WantCode(t, fmt.Sprintf("%s with %.40x", route, body), err, client.Invalid, client.NotFound, client.Conflict)
 			}
 		}
 	}
 	for _, path := range []string{"/peer/", "/peer/link", "/peer/stream", "/peer/greet", "/peer/join", "/metrics", "/", "/v1/files/tiles/kept"} {
 		for i := range 50 {
-			r := send(t, []string{http.MethodGet, http.MethodPost}[i%2], b.gateway.Endpoint+path, [][]byte{n.bytes(), n.message(3)}[i/2%2])
-			if r.err != nil || r.status == http.StatusInternalServerError {
-				t.Errorf("%s gave %d, %v", path, r.status, r.err)
+			r := scene.Send(t, []string{http.MethodGet, http.MethodPost}[i%2], b.gateway.Endpoint+path, [][]byte{n.bytes(), n.message(3)}[i/2%2])
+			if r.Err != nil || r.Status == http.StatusInternalServerError {
+				t.Errorf("%s gave %d, %v", path, r.Status, r.Err)
 			}
 		}
 	}
 	for _, opening := range []string{"", "GET ", "GET /v1/files/tiles/", "GET /v1/files/tiles/kept HTTP/1.1\r\nHost: varve\r\nRange: bytes=", "POST /v1/Commit HTTP/1.1\r\n"} {
 		for range 30 {
-			if r := sendAndHangUp(t, b.gateway, append([]byte(opening), n.bytes()...)); r.status/100 == 2 || os.IsTimeout(r.err) {
-				t.Errorf("noise after %q gave %d, %v", opening, r.status, r.err)
+			if r := scene.SendAndHangUp(t, b.gateway, append([]byte(opening), n.bytes()...)); r.Status/100 == 2 || os.IsTimeout(r.Err) {
+				t.Errorf("noise after %q gave %d, %v", opening, r.Status, r.Err)
 			}
 		}
 	}
@@ -83,10 +84,10 @@ func TestRandomBytesOnEveryRouteAreRefused(t *testing.T) {
 func TestRandomBytesFromAPeerBringNoNodeDown(t *testing.T) {
 	b, wantUnharmed := newBesieged(t)
 	defer wantUnharmed()
-	n, clusterID := newNoise("peer"), status(t, b.Client()).ClusterID
+	n, clusterID := newNoise("peer"), scene.Status(t, b.Client()).ClusterID
 	greeting := fmt.Sprintf("Host: varve\r\nVarve-Wire: 1\r\nVarve-Cluster: %s\r\nVarve-From: 2.1\r\nVarve-To: 1.1\r\n", clusterID)
 	for range 50 {
-		link := sendRaw(t, b.gateway, []byte("GET /peer/link HTTP/1.1\r\n"+greeting+"Connection: Upgrade\r\nUpgrade: varve-link\r\n\r\n"))
+		link := scene.SendRaw(t, b.gateway, []byte("GET /peer/link HTTP/1.1\r\n"+greeting+"Connection: Upgrade\r\nUpgrade: varve-link\r\n\r\n"))
 		accepted := make([]byte, len("HTTP/1.1 101"))
 		if _, err := io.ReadFull(link, accepted); err != nil || !bytes.HasSuffix(accepted, []byte("101")) {
 			t.Fatalf("the link was not accepted: %q, %v", accepted, err)
@@ -94,7 +95,7 @@ func TestRandomBytesFromAPeerBringNoNodeDown(t *testing.T) {
 		_, _ = link.Write(n.bytes())
 		_ = link.Close()
 		body := n.bytes()
-		if r := sendAndHangUp(t, b.gateway, fmt.Appendf(nil, "POST /peer/stream HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n%s", greeting, len(body), body)); r.status == http.StatusOK {
+		if r := scene.SendAndHangUp(t, b.gateway, fmt.Appendf(nil, "POST /peer/stream HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n%s", greeting, len(body), body)); r.Status == http.StatusOK {
 			t.Errorf("the stream %.40x was accepted", body)
 		}
 	}

@@ -11,64 +11,65 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // refusalBound is how long a command with the default patience may take to fail: its 15 s of retries, and then
 // one last answer.
-const refusalBound = 15*time.Second + answerBound
+const refusalBound = 15*time.Second + scene.AnswerBound
 
 func TestCommitsGoOnWithOneReplicaKilled(t *testing.T) {
-	cluster := start(t, 12)
+	cluster := scene.Start(t, 12)
 	c := cluster.Client()
-	create(t, c, "tiles", client.CreateOptions{})
+	scene.Create(t, c, "tiles", client.CreateOptions{})
 	var head uint64
 	// Each commit is conditional on the one before, so a lost or doubled one stops the chain.
 	extend := func() {
 		t.Helper()
 		for i := range 20 {
-			data := content(fmt.Sprint(head+1), 1000+i/19*2*mib)
-			if version := publish(t, c, "tiles", client.Put("chain", client.Bytes(data)).IfVersion(head)); version != head+1 {
+			data := scene.Content(fmt.Sprint(head+1), 1000+i/19*2*mib)
+			if version := scene.Publish(t, c, "tiles", client.Put("chain", client.Bytes(data)).IfVersion(head)); version != head+1 {
 				t.Fatalf("version %d follows %d", version, head)
 			}
 			head++
-			wantFile(t, c, "tiles/chain", data)
+			scene.WantFile(t, c, "tiles/chain", data)
 		}
 	}
 	extend()
 	for _, role := range []string{"leader", "follower", "leader"} {
-		ns := describe(t, c, "tiles")
+		ns := scene.Describe(t, c, "tiles")
 		victim := ns.Leader
 		if role == "follower" {
-			victim = without(ns.Replicas, ns.Leader)[0]
+			victim = scene.Without(ns.Replicas, ns.Leader)[0]
 		}
 		cluster.Kill(victim)
 		extend()
-		revive(t, cluster, victim)
+		scene.Revive(t, cluster, victim)
 		extend()
 	}
 	for version := uint64(1); version <= head; version += 20 {
-		wantFile(t, c, fmt.Sprintf("tiles@v%d/chain", version), content(fmt.Sprint(version), 1000))
+		scene.WantFile(t, c, fmt.Sprintf("tiles@v%d/chain", version), scene.Content(fmt.Sprint(version), 1000))
 	}
 }
 
 func TestAnIdleGroupReplacesALeaderThatIsFrozenAndTheOldOneGivesNoStaleAnswer(t *testing.T) {
-	cluster := start(t, 6)
-	create(t, cluster.Client(), "tiles", client.CreateOptions{})
+	cluster := scene.Start(t, 6)
+	scene.Create(t, cluster.Client(), "tiles", client.CreateOptions{})
 	for round := range 3 {
-		leader := describe(t, cluster.Client(), "tiles").Leader
+		leader := scene.Describe(t, cluster.Client(), "tiles").Leader
 		old, others := cluster.Client(leader), cluster.Client(cluster.Names(leader)...)
-		put(t, old, "tiles/a", []byte("old"))
-		wantFile(t, old, "tiles/a", []byte("old"))
+		scene.Put(t, old, "tiles/a", []byte("old"))
+		scene.WantFile(t, old, "tiles/a", []byte("old"))
 		cluster.Pause(leader)
 		fresh := []byte(fmt.Sprint("new ", round))
-		put(t, others, "tiles/a", fresh)
+		scene.Put(t, others, "tiles/a", fresh)
 		// The read is waiting in the old leader's socket when it wakes, still believing that it leads.
-		conn := sendRaw(t, cluster.Node(leader), []byte("GET /v1/files/tiles/a HTTP/1.1\r\nHost: varve\r\n\r\n"))
+		conn := scene.SendRaw(t, cluster.Node(leader), []byte("GET /v1/files/tiles/a HTTP/1.1\r\nHost: varve\r\n\r\n"))
 		cluster.Resume(leader)
-		if r := awaitReply(conn); r.failure() != nil {
-			wantCode(t, "a read through the old leader", r.failure(), client.Unavailable)
-		} else if !slices.Equal(r.body, fresh) {
-			t.Fatalf("the old leader read %q after %q was acknowledged", r.body, fresh)
+		if r := scene.AwaitReply(conn); r.Failure() != nil {
+			scene.WantCode(t, "a read through the old leader", r.Failure(), client.Unavailable)
+		} else if !slices.Equal(r.Body, fresh) {
+			t.Fatalf("the old leader read %q after %q was acknowledged", r.Body, fresh)
 		}
 		cluster.AwaitMap()
 	}
@@ -78,33 +79,33 @@ func TestWithTwoReplicasKilledOnlySnapshotsRead(t *testing.T) {
 	t.Parallel()
 	for _, survivor := range []string{"leader", "follower"} {
 		t.Run("the "+survivor+" survives", func(t *testing.T) {
-			cluster := start(t, 12)
-			c, small, large := cluster.Client(), content("small", 1000), content("large", 3*mib)
-			ns := create(t, c, "tiles", client.CreateOptions{})
-			bystander := createWhere(t, c, "other", func(replicas []string) bool { return len(without(replicas, ns.Replicas...)) >= 2 })
-			publish(t, c, "tiles", client.Put("small", client.Bytes(small)), client.Put("large", client.Bytes(large)))
+			cluster := scene.Start(t, 12)
+			c, small, large := cluster.Client(), scene.Content("small", 1000), scene.Content("large", 3*mib)
+			ns := scene.Create(t, c, "tiles", client.CreateOptions{})
+			bystander := scene.CreateWhere(t, c, "other", func(replicas []string) bool { return len(scene.Without(replicas, ns.Replicas...)) >= 2 })
+			scene.Publish(t, c, "tiles", client.Put("small", client.Bytes(small)), client.Put("large", client.Bytes(large)))
 			// With one replica gone, both others log the snapshot, and the next commit tells both that it holds.
-			first := without(ns.Replicas, ns.Leader)[0]
+			first := scene.Without(ns.Replicas, ns.Leader)[0]
 			cluster.Kill(first)
-			snapshot(t, c, "tiles", "cited")
-			put(t, c, "tiles/small", []byte("newer"))
-			second := describe(t, c, "tiles").Leader
+			scene.Snapshot(t, c, "tiles", "cited")
+			scene.Put(t, c, "tiles/small", []byte("newer"))
+			second := scene.Describe(t, c, "tiles").Leader
 			if survivor == "leader" {
-				second = without(ns.Replicas, first, second)[0]
+				second = scene.Without(ns.Replicas, first, second)[0]
 			}
 			cluster.Kill(second)
 
 			refused := wantNoMajority(t, cluster)
-			wantFile(t, c, "tiles@cited/small", small)
+			scene.WantFile(t, c, "tiles@cited/small", small)
 			tree{"small": 1000, "large": 3 * mib}.wantAt(t, cluster, "varve://tiles@cited/")
-			put(t, c, bystander.Name+"/a", small)
+			scene.Put(t, c, bystander.Name+"/a", small)
 			wantProblem(t, cluster, "error", "tiles")
 
 			cluster.Restart(first, second)
-			awaitServing(t, c, "tiles")
-			put(t, c, "tiles/after", nil)
-			wantFile(t, c, "tiles/small", []byte("newer"))
-			for _, path := range paths(t, c, "tiles") {
+			scene.AwaitServing(t, c, "tiles")
+			scene.Put(t, c, "tiles/after", nil)
+			scene.WantFile(t, c, "tiles/small", []byte("newer"))
+			for _, path := range scene.Paths(t, c, "tiles") {
 				if slices.Contains(refused, path) {
 					t.Errorf("the write of %s was refused as unavailable, and was applied", path)
 				}
@@ -136,7 +137,7 @@ func wantNoMajority(t *testing.T, cluster *harness.Cluster) (refused []string) {
 		}
 		return code
 	}
-	local := localFile(t, "write", 1000)
+	local := scene.LocalFile(t, "write", 1000)
 	tries.Go(func() { wantWriteFailed("put", run("put", local, "varve://tiles/put")) })
 	tries.Go(func() { wantWriteFailed("copied", run("cp", "varve://tiles/small", "varve://tiles/copied")) })
 	// Alone, a replica cannot tell that a snapshot or a version does not exist.
@@ -153,10 +154,10 @@ func wantNoMajority(t *testing.T, cluster *harness.Cluster) (refused []string) {
 	for _, gateway := range cluster.Running() {
 		files := cluster.Node(gateway).Endpoint + "/v1/files/tiles/"
 		tries.Go(func() {
-			wantWriteFailed(gateway, client.Code(send(t, http.MethodPut, files+gateway, []byte("x")).failure()))
+			wantWriteFailed(gateway, client.Code(scene.Send(t, http.MethodPut, files+gateway, []byte("x")).Failure()))
 		})
 		tries.Go(func() {
-			wantCode(t, "GET through "+gateway, send(t, http.MethodGet, files+"small", nil).failure(), client.Unavailable)
+			scene.WantCode(t, "GET through "+gateway, scene.Send(t, http.MethodGet, files+"small", nil).Failure(), client.Unavailable)
 		})
 	}
 	tries.Wait()
@@ -167,25 +168,25 @@ func wantNoMajority(t *testing.T, cluster *harness.Cluster) (refused []string) {
 }
 
 func TestAWriteThatWasProposedWithoutAMajorityIsUnknownUntilItIsSettled(t *testing.T) {
-	cluster := start(t, 6)
+	cluster := scene.Start(t, 6)
 	c := cluster.Client()
-	create(t, c, "tiles", client.CreateOptions{})
+	scene.Create(t, c, "tiles", client.CreateOptions{})
 	// The leader takes proposals only for the half second until it misses its followers, so a round may come too late.
 	for round := range 10 {
-		head := put(t, c, "tiles/source", []byte("source"))
-		ns, path := describe(t, c, "tiles"), fmt.Sprint("copy", round)
-		gateway, followers := cluster.Node(ns.Leader).Endpoint, without(ns.Replicas, ns.Leader)
-		request := commitOf("tiles", newRequestID(t, gateway, "tiles", path), &varvepb.Change{Path: path, Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "source"}}})
+		head := scene.Put(t, c, "tiles/source", []byte("source"))
+		ns, path := scene.Describe(t, c, "tiles"), fmt.Sprint("copy", round)
+		gateway, followers := cluster.Node(ns.Leader).Endpoint, scene.Without(ns.Replicas, ns.Leader)
+		request := scene.CommitOf("tiles", scene.NewRequestID(t, gateway, "tiles", path), &varvepb.Change{Path: path, Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "source"}}})
 		cluster.Kill(followers...)
-		_, first := commit(t, gateway, request)
-		wantCode(t, "a commit without a majority", first, client.Unknown, client.Unavailable)
+		_, first := scene.Commit(t, gateway, request)
+		scene.WantCode(t, "a commit without a majority", first, client.Unknown, client.Unavailable)
 		cluster.Restart(followers...)
-		awaitServing(t, c, "tiles")
+		scene.AwaitServing(t, c, "tiles")
 
 		var outcome varvepb.Outcome
-		err := call(t, gateway, "Settle", &varvepb.SettleRequest{Namespace: "tiles", RequestId: request.Options.RequestId}, &outcome)
-		applied := slices.Contains(paths(t, c, "tiles"), path)
-		if unsettled(err) || applied != (err == nil) || applied && (outcome.Version != head+1 || client.Code(first) != client.Unknown) {
+		err := scene.Call(t, gateway, "Settle", &varvepb.SettleRequest{Namespace: "tiles", RequestId: request.Options.RequestId}, &outcome)
+		applied := slices.Contains(scene.Paths(t, c, "tiles"), path)
+		if scene.Unsettled(err) || applied != (err == nil) || applied && (outcome.Version != head+1 || client.Code(first) != client.Unknown) {
 			t.Fatalf("the commit gave %v; it is settled as version %d, %v; applied is %v", first, outcome.Version, err, applied)
 		}
 		if client.Code(first) == client.Unknown {
@@ -196,33 +197,33 @@ func TestAWriteThatWasProposedWithoutAMajorityIsUnknownUntilItIsSettled(t *testi
 }
 
 func TestNamespacesGoOnWithoutTheRootGroup(t *testing.T) {
-	cluster := start(t, 12)
+	cluster := scene.Start(t, 12)
 	c := cluster.Client()
-	root := status(t, c).RootReplicas
+	root := scene.Status(t, c).RootReplicas
 	if len(root) != 5 {
 		t.Fatalf("the root's replicas are %v", root)
 	}
-	ns := createWhere(t, c, "tiles", func(replicas []string) bool { return len(without(root, replicas...)) >= 3 })
-	put(t, c, ns.Name+"/before", content("before", 3*mib))
+	ns := scene.CreateWhere(t, c, "tiles", func(replicas []string) bool { return len(scene.Without(root, replicas...)) >= 3 })
+	scene.Put(t, c, ns.Name+"/before", scene.Content("before", 3*mib))
 	cluster.AwaitMap()
-	dead := without(root, ns.Replicas...)[:3]
+	dead := scene.Without(root, ns.Replicas...)[:3]
 	cluster.Kill(dead...)
 
 	// Nine stores are left, and nobody can mark the other three down.
 	work := func(gateway string) {
 		t.Helper()
 		through := cluster.Client(gateway)
-		wantFile(t, through, ns.Name+"/before", content("before", 3*mib))
+		scene.WantFile(t, through, ns.Name+"/before", scene.Content("before", 3*mib))
 		for _, size := range []int{1000, 3 * mib} {
-			file := fmt.Sprintf("%s/%s/%d", ns.Name, gateway, describe(t, through, ns.Name).Head)
-			put(t, through, file, content(file, size))
-			wantFile(t, c, file, content(file, size))
+			file := fmt.Sprintf("%s/%s/%d", ns.Name, gateway, scene.Describe(t, through, ns.Name).Head)
+			scene.Put(t, through, file, scene.Content(file, size))
+			scene.WantFile(t, c, file, scene.Content(file, size))
 		}
 	}
 	for _, gateway := range cluster.Running() {
 		work(gateway)
 	}
-	snapshot(t, c, ns.Name, "rootless")
+	scene.Snapshot(t, c, ns.Name, "rootless")
 	wantProblem(t, cluster, "error", "root")
 	creation := cluster.Varve("--retry-for=2s", "ns", "create", "newcomer")
 	code, _ := creation.Failure()
@@ -230,7 +231,7 @@ func TestNamespacesGoOnWithoutTheRootGroup(t *testing.T) {
 		t.Errorf("without the root: %v", creation)
 	}
 
-	for _, node := range []string{without(cluster.Running(), ns.Replicas...)[0], describe(t, c, ns.Name).Leader} {
+	for _, node := range []string{scene.Without(cluster.Running(), ns.Replicas...)[0], scene.Describe(t, c, ns.Name).Leader} {
 		cluster.Kill(node)
 		cluster.Restart(node)
 		work(node)
@@ -239,8 +240,8 @@ func TestNamespacesGoOnWithoutTheRootGroup(t *testing.T) {
 	cluster.Restart(dead...)
 	cluster.AwaitMap()
 	if _, err := c.GetNamespace(t.Context(), "newcomer"); code == client.Unavailable {
-		wantCode(t, "a namespace whose creation was refused", err, client.NotFound)
+		scene.WantCode(t, "a namespace whose creation was refused", err, client.NotFound)
 	}
-	create(t, c, "later", client.CreateOptions{})
+	scene.Create(t, c, "later", client.CreateOptions{})
 	work(dead[0])
 }

@@ -12,32 +12,33 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 func TestAReplicaThatIsFarBehindCatchesUpBySnapshot(t *testing.T) {
 	const commits, filesPerCommit = 120, 100
-	cluster := start(t, 6, "--max-log-bytes", "1MiB")
+	cluster := scene.Start(t, 6, "--max-log-bytes", "1MiB")
 	c := cluster.Client()
-	ns := create(t, c, "tiles", client.CreateOptions{})
-	put(t, c, "tiles/deleted", []byte("deleted"))
-	laggard := without(ns.Replicas, ns.Leader)[0]
+	ns := scene.Create(t, c, "tiles", client.CreateOptions{})
+	scene.Put(t, c, "tiles/deleted", []byte("deleted"))
+	laggard := scene.Without(ns.Replicas, ns.Leader)[0]
 	cluster.Stop(laggard)
 
 	// Metadata goes through the log, so this is more than ten times what the log may hold.
 	path := func(commit, file int) string { return fmt.Sprintf("%03d/%03d", commit, file) }
-	note := func(path string) string { return fmt.Sprintf("%x", content(path, 500)) }
-	publish(t, c, "tiles", client.Delete("deleted"))
+	note := func(path string) string { return fmt.Sprintf("%x", scene.Content(path, 500)) }
+	scene.Publish(t, c, "tiles", client.Delete("deleted"))
 	for i := range commits {
 		var changes []client.Change
 		for j := range filesPerCommit {
 			p := path(i, j)
 			changes = append(changes, client.Put(p, client.Bytes([]byte(p))).WithMetadata(map[string]string{"note": note(p)}))
 		}
-		publish(t, c, "tiles", changes...)
+		scene.Publish(t, c, "tiles", changes...)
 	}
-	snapshot(t, c, "tiles", "cited")
+	scene.Snapshot(t, c, "tiles", "cited")
 	// No log is large enough to hold what the laggard missed, so only a snapshot can bring it.
-	for _, replica := range without(ns.Replicas, laggard) {
+	for _, replica := range scene.Without(ns.Replicas, laggard) {
 		if size := raftLogBytes(cluster.Node(replica)); size == 0 || size > 3*mib {
 			t.Fatalf("the log of %s has %d bytes, and its bound is 1 MiB", replica, size)
 		}
@@ -45,31 +46,31 @@ func TestAReplicaThatIsFarBehindCatchesUpBySnapshot(t *testing.T) {
 
 	// The next commit needs the laggard. After it, the laggard is the only replica left.
 	cluster.Restart(laggard)
-	leader := describe(t, c, "tiles").Leader
-	third := without(ns.Replicas, leader, laggard)[0]
+	leader := scene.Describe(t, c, "tiles").Leader
+	third := scene.Without(ns.Replicas, leader, laggard)[0]
 	cluster.Stop(third)
-	awaitServing(t, c, "tiles")
-	head := put(t, c, "tiles/last", []byte("last"))
+	scene.AwaitServing(t, c, "tiles")
+	head := scene.Put(t, c, "tiles/last", []byte("last"))
 	cluster.Stop(leader)
-	if got := len(paths(t, c, "tiles@cited")); got != commits*filesPerCommit {
+	if got := len(scene.Paths(t, c, "tiles@cited")); got != commits*filesPerCommit {
 		t.Fatalf("the replica that caught up lists %d files, not %d", got, commits*filesPerCommit)
 	}
 
 	// What it was sent must be on its disk. The third replica lacks the last commit, and so cannot lead.
 	cluster.Stop(laggard)
 	cluster.Restart(laggard, third)
-	awaitServing(t, c, "tiles")
-	if now := describe(t, c, "tiles"); now.Head != head || now.Files != commits*filesPerCommit+1 {
+	scene.AwaitServing(t, c, "tiles")
+	if now := scene.Describe(t, c, "tiles"); now.Head != head || now.Files != commits*filesPerCommit+1 {
 		t.Fatalf("at version %d, the namespace is %+v", head, now)
 	}
 	for i := range commits {
 		p := path(i, i%filesPerCommit)
-		data, info, err := c.Read(t.Context(), address(t, "tiles/"+p), client.ReadOptions{})
+		data, info, err := c.Read(t.Context(), scene.Address(t, "tiles/"+p), client.ReadOptions{})
 		if err != nil || string(data) != p || info.Metadata["note"] != note(p) {
 			t.Fatalf("%s reads as %q, %v", p, data, err)
 		}
 	}
-	wantFile(t, c, "tiles@v1/deleted", []byte("deleted"))
+	scene.WantFile(t, c, "tiles@v1/deleted", []byte("deleted"))
 }
 
 func raftLogBytes(node harness.Node) (size int64) {
@@ -83,11 +84,11 @@ func raftLogBytes(node harness.Node) (size int64) {
 }
 
 func TestAWipedFirstNodeFoundsNoSecondCluster(t *testing.T) {
-	cluster := start(t, 6)
+	cluster := scene.Start(t, 6)
 	c := cluster.Client()
-	create(t, c, "tiles", client.CreateOptions{})
-	put(t, c, "tiles/a", content("a", 2*mib))
-	before := status(t, c)
+	scene.Create(t, c, "tiles", client.CreateOptions{})
+	scene.Put(t, c, "tiles/a", scene.Content("a", 2*mib))
+	before := scene.Status(t, c)
 
 	// Alone and empty, it knows nothing, and must not take that for an empty cluster.
 	cluster.Kill(cluster.Names()...)
@@ -101,18 +102,18 @@ func TestAWipedFirstNodeFoundsNoSecondCluster(t *testing.T) {
 	cluster.GiveUpIfAwaited("n1")
 	cluster.AwaitMap()
 	reborn := cluster.Client("n1")
-	after := status(t, reborn)
+	after := scene.Status(t, reborn)
 	if after.ClusterID != before.ClusterID || len(after.Nodes) != 6 || incarnation(after, "n1") <= incarnation(before, "n1") {
 		t.Fatalf("before the wipe the status was %+v, and now it is %+v", before, after)
 	}
-	wantFile(t, reborn, "tiles/a", content("a", 2*mib))
-	put(t, reborn, "tiles/b", content("b", 2*mib))
+	scene.WantFile(t, reborn, "tiles/a", scene.Content("a", 2*mib))
+	scene.Put(t, reborn, "tiles/b", scene.Content("b", 2*mib))
 	for _, name := range cluster.Names() {
 		if result := cluster.Varve("init", cluster.Node(name).Address()); result.Exit == 0 {
 			t.Errorf("a member founded a cluster: %v", result)
 		}
 	}
-	wantTree(t, c, "tiles", 2, "a", "b")
+	scene.WantTree(t, c, "tiles", 2, "a", "b")
 }
 
 func incarnation(s client.Status, name string) uint32 {
@@ -121,14 +122,14 @@ func incarnation(s client.Status, name string) uint32 {
 
 // If the wiped replica voted, it and the one that is behind would be a majority that lacks the last commit.
 func TestAWipedReplicaAndAStaleOneDoNotMakeAMajority(t *testing.T) {
-	cluster := start(t, 8)
+	cluster := scene.Start(t, 8)
 	c := cluster.Client()
-	ns := create(t, c, "tiles", client.CreateOptions{})
-	put(t, c, "tiles/a", []byte("old"))
-	followers := without(ns.Replicas, ns.Leader)
+	ns := scene.Create(t, c, "tiles", client.CreateOptions{})
+	scene.Put(t, c, "tiles/a", []byte("old"))
+	followers := scene.Without(ns.Replicas, ns.Leader)
 	stale, wiped, keeper := followers[0], followers[1], ns.Leader
 	cluster.Stop(stale)
-	put(t, c, "tiles/a", []byte("new"))
+	scene.Put(t, c, "tiles/a", []byte("new"))
 	cluster.Stop(keeper)
 	cluster.Kill(wiped)
 	cluster.Wipe(wiped)
@@ -139,31 +140,31 @@ func TestAWipedReplicaAndAStaleOneDoNotMakeAMajority(t *testing.T) {
 	for _, gateway := range cluster.Running() {
 		file := cluster.Node(gateway).Endpoint + "/v1/files/tiles/a"
 		tries.Go(func() {
-			wantCode(t, "GET through "+gateway, send(t, http.MethodGet, file, nil).failure(), client.Unavailable)
+			scene.WantCode(t, "GET through "+gateway, scene.Send(t, http.MethodGet, file, nil).Failure(), client.Unavailable)
 		})
 		tries.Go(func() {
-			wantCode(t, "PUT through "+gateway, send(t, http.MethodPut, file+"?if_version=1", []byte("fork")).failure(), client.Unavailable)
+			scene.WantCode(t, "PUT through "+gateway, scene.Send(t, http.MethodPut, file+"?if_version=1", []byte("fork")).Failure(), client.Unavailable)
 		})
 	}
 	tries.Go(func() {
-		_, _, err := c.Read(t.Context(), address(t, "tiles/a"), client.ReadOptions{})
-		wantCode(t, "a patient read", err, client.Unavailable)
+		_, _, err := c.Read(t.Context(), scene.Address(t, "tiles/a"), client.ReadOptions{})
+		scene.WantCode(t, "a patient read", err, client.Unavailable)
 	})
 	tries.Wait()
 
 	cluster.Restart(keeper)
-	awaitServing(t, c, "tiles")
-	wantTree(t, c, "tiles", 2, "a")
+	scene.AwaitServing(t, c, "tiles")
+	scene.WantTree(t, c, "tiles", 2, "a")
 	for _, gateway := range cluster.Names() {
-		wantFile(t, cluster.Client(gateway), "tiles/a", []byte("new"))
+		scene.WantFile(t, cluster.Client(gateway), "tiles/a", []byte("new"))
 	}
 }
 
 func TestDevBringsBackTheSameCluster(t *testing.T) {
-	cluster := start(t, 12)
+	cluster := scene.Start(t, 12)
 	c := cluster.Client()
-	create(t, c, "tiles", client.CreateOptions{})
-	before, endpoints := status(t, c), cluster.Endpoints()
+	scene.Create(t, c, "tiles", client.CreateOptions{})
+	before, endpoints := scene.Status(t, c), cluster.Endpoints()
 	if result := harness.Run(t, harness.Command{Args: []string{"dev", "--dir", cluster.Dir()}}); result.Exit == 0 {
 		t.Errorf("a second `varve dev` ran in the same directory: %v", result)
 	}
@@ -174,34 +175,34 @@ func TestDevBringsBackTheSameCluster(t *testing.T) {
 		func() { cluster.StopDev(); cluster.Wipe("n1") },
 	} {
 		files = append(files, fmt.Sprint(i))
-		put(t, c, "tiles/"+files[i], content(files[i], 2*mib))
+		scene.Put(t, c, "tiles/"+files[i], scene.Content(files[i], 2*mib))
 		end()
 		cluster.StartDev()
 
 		// cluster.json says that it is ready, so nothing is waited for.
-		after := status(t, cluster.Client("n1"))
+		after := scene.Status(t, cluster.Client("n1"))
 		if after.ClusterID != before.ClusterID || after.NodesUp != 12 || after.NodesDown != 0 || !slices.Equal(cluster.Endpoints(), endpoints) {
 			t.Fatalf("the status was %+v, and after restart %d it is %+v", before, i, after)
 		}
-		wantTree(t, c, "tiles", uint64(len(files)), files...)
+		scene.WantTree(t, c, "tiles", uint64(len(files)), files...)
 		for _, file := range files {
-			wantFile(t, c, "tiles/"+file, content(file, 2*mib))
+			scene.WantFile(t, c, "tiles/"+file, scene.Content(file, 2*mib))
 		}
 	}
 }
 
 func TestAReadGoesOnAtItsVersionWhenItsGatewayIsKilled(t *testing.T) {
-	cluster := start(t, 6)
-	c, data := cluster.Client(), content("first", 48*mib)
-	ns := create(t, c, "tiles", client.CreateOptions{Settings: client.Settings{BlockSize: 4 * mib}})
-	put(t, c, "tiles/a", data)
+	cluster := scene.Start(t, 6)
+	c, data := cluster.Client(), scene.Content("first", 48*mib)
+	ns := scene.Create(t, c, "tiles", client.CreateOptions{Settings: client.Settings{BlockSize: 4 * mib}})
+	scene.Put(t, c, "tiles/a", data)
 	gateways := cluster.Names(ns.Replicas...)[:2]
 	cluster.Kill(gateways[1])
-	reader, err := cluster.Client(gateways...).Open(t.Context(), address(t, "tiles/a"), client.ReadOptions{})
+	reader, err := cluster.Client(gateways...).Open(t.Context(), scene.Address(t, "tiles/a"), client.ReadOptions{})
 	must(t, err)
 	defer reader.Close()
 
-	put(t, c, "tiles/a", []byte("second"))
+	scene.Put(t, c, "tiles/a", []byte("second"))
 	cluster.Restart(gateways[1])
 	cluster.Kill(gateways[0])
 	if hashOf(t, reader) != hashOf(t, strings.NewReader(string(data))) {

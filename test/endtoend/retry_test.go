@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // lossy stands before some gateways. It lets the first successful write through, kills the leader that applied it,
@@ -31,8 +32,8 @@ type lossy struct {
 // newLossy makes a namespace, and proxies for two gateways that are none of its replicas.
 func newLossy(t *testing.T) *lossy {
 	t.Helper()
-	l := &lossy{cluster: start(t, 6)}
-	l.namespace = create(t, l.cluster.Client(), "tiles", client.CreateOptions{})
+	l := &lossy{cluster: scene.Start(t, 6)}
+	l.namespace = scene.Create(t, l.cluster.Client(), "tiles", client.CreateOptions{})
 	for _, gateway := range l.cluster.Names(l.namespace.Replicas...)[:2] {
 		target, err := url.Parse(l.cluster.Node(gateway).Endpoint)
 		must(t, err)
@@ -63,7 +64,7 @@ func (l *lossy) inspect(t *testing.T, gateway string, r *http.Response) error {
 		return nil
 	}
 	var ns varvepb.Namespace
-	if err := call(t, l.cluster.Node(gateway).Endpoint, "GetNamespace", &varvepb.GetNamespaceRequest{Name: "tiles"}, &ns); err != nil {
+	if err := scene.Call(t, l.cluster.Node(gateway).Endpoint, "GetNamespace", &varvepb.GetNamespaceRequest{Name: "tiles"}, &ns); err != nil {
 		t.Errorf("find the leader: %v", err)
 		return err
 	}
@@ -85,14 +86,14 @@ func (l *lossy) wantFaults(t *testing.T) {
 	if cutOff == "" {
 		t.Fatal("no reply was lost")
 	}
-	if leader := describe(t, l.cluster.Client(), "tiles").Leader; leader == killed {
+	if leader := scene.Describe(t, l.cluster.Client(), "tiles").Leader; leader == killed {
 		t.Fatalf("%s is dead, and is said to lead", leader)
 	}
 }
 
 func TestTheClientAppliesOnceAWriteWhoseReplyIsLostAcrossAChangeOfLeader(t *testing.T) {
 	t.Parallel()
-	data := content("tile", 300*kib)
+	data := scene.Content("tile", 300*kib)
 	one := func(change client.Change) func(*testing.T, *client.Client) (client.Outcome, error) {
 		return func(t *testing.T, c *client.Client) (client.Outcome, error) {
 			return c.Publish(t.Context(), "tiles", []client.Change{change}, client.PublishOptions{})
@@ -106,7 +107,7 @@ func TestTheClientAppliesOnceAWriteWhoseReplyIsLostAcrossAChangeOfLeader(t *test
 	}{
 		"put":             {one(client.Put("b", client.Bytes(data))), 2, []string{"a", "b"}},
 		"conditional put": {one(client.Put("b", client.Bytes(data)).IfAbsent()), 2, []string{"a", "b"}},
-		"put of a stream": {one(client.Put("b", client.Stream(-1, io.LimitReader(seeded("tile"), 300*kib)))), 2, []string{"a", "b"}},
+		"put of a stream": {one(client.Put("b", client.Stream(-1, io.LimitReader(scene.Seeded("tile"), 300*kib)))), 2, []string{"a", "b"}},
 		"move":            {one(client.Move("a", "b")), 2, []string{"b"}},
 		"snapshot": {func(t *testing.T, c *client.Client) (client.Outcome, error) {
 			return c.CreateSnapshot(t.Context(), "tiles", "", "paper")
@@ -115,15 +116,15 @@ func TestTheClientAppliesOnceAWriteWhoseReplyIsLostAcrossAChangeOfLeader(t *test
 		t.Run(name, func(t *testing.T) {
 			l := newLossy(t)
 			direct := l.cluster.Client()
-			put(t, direct, "tiles/a", data)
+			scene.Put(t, direct, "tiles/a", data)
 			outcome, err := write.do(t, l.cluster.ClientWith(client.Config{Endpoints: l.endpoints}))
 			if err != nil || outcome.Version != write.head {
 				t.Fatalf("the write gave %+v and %v", outcome, err)
 			}
 			l.wantFaults(t)
-			wantTree(t, direct, "tiles", write.head, write.paths...)
+			scene.WantTree(t, direct, "tiles", write.head, write.paths...)
 			for _, path := range write.paths {
-				wantFile(t, direct, "tiles/"+path, data)
+				scene.WantFile(t, direct, "tiles/"+path, data)
 			}
 		})
 	}
@@ -132,39 +133,39 @@ func TestTheClientAppliesOnceAWriteWhoseReplyIsLostAcrossAChangeOfLeader(t *test
 func TestARequestIDAppliesOnceThroughAnotherGatewayAndLeader(t *testing.T) {
 	l := newLossy(t)
 	c := l.cluster.Client()
-	request := commitOf("tiles", newRequestID(t, l.endpoints[0], "tiles", "first"), inlinePut("a", []byte("first")))
-	if version, err := commit(t, l.endpoints[0], request); err == nil || client.Code(err) != "" {
+	request := scene.CommitOf("tiles", scene.NewRequestID(t, l.endpoints[0], "tiles", "first"), scene.InlinePut("a", []byte("first")))
+	if version, err := scene.Commit(t, l.endpoints[0], request); err == nil || client.Code(err) != "" {
 		t.Fatalf("a reply got through: version %d, %v", version, err)
 	}
 	l.wantFaults(t)
 	// A retry that was applied again would undo this.
-	put(t, c, "tiles/a", []byte("second"))
+	scene.Put(t, c, "tiles/a", []byte("second"))
 
-	if version, err := commitPatiently(t, l.endpoints[1], request); err != nil || version != 1 {
+	if version, err := scene.CommitPatiently(t, l.endpoints[1], request); err != nil || version != 1 {
 		t.Fatalf("the retry gave version %d and %v", version, err)
 	}
 	var settled varvepb.Outcome
-	must(t, call(t, l.endpoints[1], "Settle", &varvepb.SettleRequest{Namespace: "tiles", RequestId: request.Options.RequestId}, &settled))
+	must(t, scene.Call(t, l.endpoints[1], "Settle", &varvepb.SettleRequest{Namespace: "tiles", RequestId: request.Options.RequestId}, &settled))
 	if settled.Version != 1 {
 		t.Errorf("the request is settled as version %d", settled.Version)
 	}
 
 	// Once a request is settled as not applied, an attempt that comes late must not be.
-	late := commitOf("tiles", newRequestID(t, l.endpoints[1], "tiles", "late"), inlinePut("a", []byte("late")))
-	err := call(t, l.endpoints[1], "Settle", &varvepb.SettleRequest{Namespace: "tiles", RequestId: late.Options.RequestId}, &settled)
+	late := scene.CommitOf("tiles", scene.NewRequestID(t, l.endpoints[1], "tiles", "late"), scene.InlinePut("a", []byte("late")))
+	err := scene.Call(t, l.endpoints[1], "Settle", &varvepb.SettleRequest{Namespace: "tiles", RequestId: late.Options.RequestId}, &settled)
 	if e, _ := errors.AsType[*client.Error](err); !e.GetSettled() {
 		t.Fatalf("settling a request that was never sent gave %v", err)
 	}
-	if version, err := commit(t, l.endpoints[1], late); err == nil {
+	if version, err := scene.Commit(t, l.endpoints[1], late); err == nil {
 		t.Errorf("a cancelled request made version %d", version)
 	}
-	wantTree(t, c, "tiles", 2, "a")
-	wantFile(t, c, "tiles/a", []byte("second"))
+	scene.WantTree(t, c, "tiles", 2, "a")
+	scene.WantFile(t, c, "tiles/a", []byte("second"))
 }
 
 func TestAnIdempotencyKeyAppliesOnceThroughAnotherGatewayAndLeader(t *testing.T) {
 	l := newLossy(t)
-	cluster, c, local := l.cluster, l.cluster.Client(), localFile(t, "result", 2*mib)
+	cluster, c, local := l.cluster, l.cluster.Client(), scene.LocalFile(t, "result", 2*mib)
 	job := func(endpoint string, more ...string) harness.Result {
 		return cluster.Varve(append([]string{"--endpoint", endpoint, "put", "--key", "job-7", "--if-absent"}, more...)...)
 	}
@@ -173,15 +174,15 @@ func TestAnIdempotencyKeyAppliesOnceThroughAnotherGatewayAndLeader(t *testing.T)
 	l.wantFaults(t)
 	wantCommit(t, job(l.endpoints[1], local, "varve://tiles/result"), 1, true)
 
-	job(l.endpoints[1], localFile(t, "another result", 2*mib), "varve://tiles/result").Fails(t, client.Invalid)
+	job(l.endpoints[1], scene.LocalFile(t, "another result", 2*mib), "varve://tiles/result").Fails(t, client.Invalid)
 	job(l.endpoints[1], local, "varve://tiles/elsewhere").Fails(t, client.Invalid)
-	wantTree(t, c, "tiles", 1, "result")
+	scene.WantTree(t, c, "tiles", 1, "result")
 
 	// The key outlives both the file and the processes.
 	wantCommit(t, cluster.Varve("rm", "varve://tiles/result"), 2, false)
 	cluster.Kill(cluster.Running()...)
 	cluster.Restart(cluster.Names()...)
-	awaitServing(t, c, "tiles")
+	scene.AwaitServing(t, c, "tiles")
 	wantCommit(t, job(l.endpoints[1], local, "varve://tiles/result"), 1, true)
-	wantTree(t, c, "tiles", 2)
+	scene.WantTree(t, c, "tiles", 2)
 }
