@@ -190,7 +190,7 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	if err := p.stage(piece); err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	// From here on the log sees the spill through, or else lets it expire.
+	// From here on the log sees the spill through, or ends it. If the log never hears of the commit, it expires.
 	p.spill.leave()
 	return r.decide(p.ctx, &pb.Command{Op: &pb.Command_CommitTransaction{
 		CommitTransaction: &pb.CommitTransaction{Transaction: p.spill.ref, Options: options},

@@ -232,3 +232,34 @@ func TestEveryReadGivesATransactionItsWholeLifeAgain(t *testing.T) {
 		t.Fatalf("it counts as idle for %v, just after a read", got)
 	}
 }
+
+func TestALargeCommitThatIsSentAgainLeavesNoSpillOpen(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, time.Hour)
+	send := func(options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, UnknownSize)
+		must(t, err)
+		defer p.Close()
+		for i := range namespace.MaxPieceChanges + 1 {
+			must(t, p.Add(putOf(fmt.Sprint(i)), Whole{strings.NewReader(fmt.Sprint(i))}))
+		}
+		return p.Commit(options)
+	}
+	clock, err := r.readClock(t.Context(), r.maps.Map().Namespace(tiles))
+	must(t, err)
+	for name, options := range map[string]*varvepb.CommitOptions{
+		"its request ID":           {RequestId: clock.mint()},
+		"its key":                  {IdempotencyKey: "job"},
+		"the ID of one that fails": {RequestId: clock.mint(), IfHead: new(uint64(7))},
+	} {
+		first, firstErr := send(options)
+		again, err := send(options)
+		if (firstErr != nil) != (options.IfHead != nil) || again.GetVersion() != first.GetVersion() || fmt.Sprint(err) != fmt.Sprint(firstErr) {
+			t.Fatalf("with %s it gave %v and %v, and then %v and %v", name, first, firstErr, again, err)
+		}
+		open, err := r.ListTransactions(t.Context(), &varvepb.ListTransactionsRequest{Namespace: tiles})
+		if must(t, err); len(open.Transactions) > 0 {
+			t.Fatalf("with %s it left %v", name, open.Transactions)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/errs"
 	"github.com/tidewater-imaging/varve/internal/tables"
@@ -55,6 +56,18 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	}
 	t.Commit, s.header.Committing = options, append(s.header.Committing, lease.Id)
 	return failed(errLanding())
+}
+
+// dropUnusedSpill follows every answer to a commit. A spill serves one attempt, so if it is still open and does not wait to
+// land, its request was answered without it, as a repeated one is, and nobody will come back for it.
+func (s step) dropUnusedSpill(commit *pb.CommitTransaction) {
+	if !strings.HasPrefix(commit.GetTransaction(), spillPrefix) {
+		return
+	}
+	fate, _ := readFate(s.rows, s.header, commit.Transaction)
+	if lease := s.leases.open[fate.GetLease()]; lease != nil && lease.Transaction.Commit == nil {
+		s.discard(lease, nil)
+	}
 }
 
 // commitAtOnce is nil if the transaction needs more than this entry.

@@ -134,6 +134,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	var result *pb.Result
 	if command.Request != nil {
 		result = s.once(command)
+		s.dropUnusedSpill(command.GetCommitTransaction())
 	} else {
 		result = s.upkeep(command)
 	}

@@ -14,6 +14,10 @@ import (
 func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
 	if command.Request != nil {
 		result = s.judgeRequest(command)
+		// A spill is offered once, whatever the answer.
+		if t := s.open[command.GetCommitTransaction().GetTransaction()]; t != nil && t.kind == pb.Transaction_KIND_SPILL && t.waiting == nil {
+			s.finish(t, ending{})
+		}
 	} else {
 		result = s.judgeCommand(command)
 	}
