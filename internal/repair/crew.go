@@ -116,6 +116,7 @@ func (c *crew) rounds(ctx context.Context) error {
 			return err
 		}
 		c.send(ctx, named)
+		c.dropOvertaken(ctx)
 		stored := c.sort()
 		if err := c.graft(ctx, stored); err != nil {
 			c.tally.fail(len(stored), err)
@@ -198,6 +199,26 @@ func (c *crew) call(ctx context.Context, to transport.Peer, tasks []*task) ([]*r
 		return nil, errors.New("a worker's answer is malformed, or of an unknown format")
 	}
 	return answer.Outcomes, nil
+}
+
+// dropOvertaken takes out the tasks whose shards were missing by right: the pack was collected or moved while its job
+// was on the way. A worker cannot tell that from damage, but the rows can. The next pass finds whatever need is left.
+func (c *crew) dropOvertaken(ctx context.Context) {
+	c.tasks = slices.DeleteFunc(c.tasks, func(t *task) bool {
+		if t.outcome.GetKind() != repairpb.Outcome_KIND_UNREAD {
+			return false
+		}
+		judge := &pb.Judge{}
+		for _, shard := range t.need.Pack.Shards {
+			judge.Names = block.NameOf(c.group, t.need.Pack, shard).Append(judge.Names)
+		}
+		answer, _ := c.ask(ctx, c.group, &pb.Query{Op: &pb.Query_Judge{Judge: judge}}) // With no answer it is a failure.
+		overtaken := slices.Contains(answer.GetVerdicts(), pb.Verdict_VERDICT_ERASE)
+		if overtaken {
+			c.tally.postponed++
+		}
+		return overtaken
+	})
 }
 
 // sort returns the tasks that have their receipts, and keeps those that are worth another round.

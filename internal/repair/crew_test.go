@@ -6,11 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/block"
 	"github.com/tidewater-imaging/varve/internal/cluster"
+	"github.com/tidewater-imaging/varve/internal/errs"
 	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/repairpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 func TestRepairGoesOnWhileUploadsHoldAllTheRoomForStaging(t *testing.T) {
@@ -74,5 +78,39 @@ func TestAJobThatAStoreFailedIsAFailureAndOneThatWasNeverBegunIsNot(t *testing.T
 	c.sort()
 	if c.countLeft(nil); len(c.tasks) != 3 || c.tally.failed != 1 || c.tally.postponed != 2 {
 		t.Errorf("%d tasks are left, and count as %+v", len(c.tasks), c.tally)
+	}
+}
+
+func TestAPackThatWasCollectedUnderItsRepairIsNoFailureAndOneThatIsLostIs(t *testing.T) {
+	r := newRig(t, 5)
+	ns := r.create("tiles", stripe(1, 2), 2)
+	collected, lost := r.packOf(ns, "0"), r.packOf(ns, "1")
+	_, err := r.gateway.UpdateNamespace(t.Context(), &varvepb.UpdateNamespaceRequest{Name: ns.Name, Settings: &varvepb.Settings{KeepVersions: new(uint64(1))}})
+	must(t, err)
+	r.publish(ns, fileBytes, "0")
+	r.eventually("the first pack is garbage", func() bool {
+		judge := &pb.Judge{Names: block.NameOf(ns.Id, collected, collected.Shards[0]).Append(nil)}
+		answer, _, err := r.meta.Query(t.Context(), ns.Namespace, &pb.Query{Op: &pb.Query_Judge{Judge: judge}})
+		return err == nil && answer.Verdicts[0] == pb.Verdict_VERDICT_ERASE
+	})
+	r.startWorkers(ample)
+	config := r.config(leaderNode)
+	config.Server = r.server
+	p := newPlanner(config)
+	defer p.leases.Close()
+	rebuild := func(pack *blockpb.Pack) tally {
+		for place := range pack.Shards {
+			r.forget(ns, pack, place)
+		}
+		c := &crew{planner: p, group: ns.Id}
+		c.enlist([]*pb.Need{{Pack: pack, Shards: []uint32{0}, Rank: 1}})
+		c.run(t.Context())
+		return c.tally
+	}
+	if got := rebuild(collected); got != (tally{postponed: 1}) {
+		t.Errorf("the pack that was collected counts as %+v", got)
+	}
+	if got := rebuild(lost); got.failed != 1 || !errs.Is(got.cause, errs.Damaged) {
+		t.Errorf("the pack that is lost counts as %+v", got)
 	}
 }

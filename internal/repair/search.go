@@ -62,7 +62,7 @@ type pass struct {
 // tally says what became of some needs. Those that were left undone by right are in no number.
 type tally struct {
 	made, failed int
-	// postponed were never begun, since their stores were busy or news came. They have cost nothing, and may be sound.
+	// postponed were never begun, since their stores were busy or news came, or their rows had changed meanwhile. They may be sound.
 	postponed int
 	cause     error
 }
