@@ -19,7 +19,7 @@ const module = "github.com/tidewater-imaging/varve/"
 func layers() [][]string {
 	return [][]string{
 		{"test/", "internal/layers"},
-		{"cmd/"},
+		{"cmd/", "lab/processes/rigged"},
 		{"lab/"},
 		{"internal/cli"},
 		{"internal/dev"},
@@ -39,7 +39,7 @@ func layers() [][]string {
 		{"internal/tables"},
 		{"internal/tables/disktest"},
 		{"internal/block", "internal/names"},
-		{"internal/errs"},
+		{"internal/errs", "internal/fuzztest"},
 		{"proto/"},
 	}
 }

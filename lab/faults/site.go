@@ -9,6 +9,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -28,7 +29,7 @@ type Site interface {
 	// Transport is the clients' way to the nodes' URLs, which no Link affects. Nil means TCP.
 	Transport() http.RoundTripper
 
-	// Add makes a blank node that is told of the others, and does not start it.
+	// Add makes a blank node that is told of the others, and does not start it. It may fail with ErrNoRoom.
 	Add(zone string) (Node, error)
 	// Start runs a node that is not running, and does not wait for it to serve.
 	Start(node string) error
@@ -59,6 +60,9 @@ type Site interface {
 	// Files returns the node's directory as it is now, beneath any rig.Disk.
 	Files(node string) (files vfs.FS, dir string)
 }
+
+// ErrNoRoom says that a site has had all the nodes that it can.
+var ErrNoRoom = errors.New("the site has room for no more nodes")
 
 // Node is a node with all three roles, on a machine of its own.
 type Node struct{ Name, Zone, URL string }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/lab/processes/child"
 )
 
 // Options shape a cluster.
@@ -32,10 +34,10 @@ type Cluster struct {
 	traps   traps
 
 	mu    sync.Mutex
-	dev   *process
+	dev   *child.Process
 	nodes []Node
 	// running has the nodes that should be alive, by name.
-	running map[string]*process
+	running map[string]*child.Process
 }
 
 // Node is a node's entry in cluster.json. Its PID is that of the process which `varve dev` started.
@@ -55,7 +57,7 @@ func (n Node) Address() string { return strings.TrimPrefix(n.Endpoint, "http://"
 // Start runs a cluster until the test ends, and returns once it is ready.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, root: t.TempDir(), running: map[string]*process{}}
+	c := &Cluster{t: t, root: t.TempDir(), running: map[string]*child.Process{}}
 	nodes := cmp.Or(options.Nodes, 12)
 	c.command = []string{cmp.Or(options.Binary, Binary("varve")), "dev", "--dir", c.Dir(), "--nodes", strconv.Itoa(nodes), "--port", strconv.Itoa(Ports(t, nodes)), "--"}
 	c.command = append(c.command, options.ServeArgs...)
@@ -75,7 +77,7 @@ func (c *Cluster) StartDev() {
 	c.t.Helper()
 	// A killed `varve dev` leaves its file behind, which must not pass for the new one's.
 	stale, _ := os.ReadFile(c.ConfigFile())
-	dev, err := spawn(filepath.Join(c.root, "dev.log"), c.command)
+	dev, err := child.Spawn(filepath.Join(c.root, "dev.log"), c.command)
 	c.must(err)
 	c.mu.Lock()
 	c.dev = dev
@@ -85,7 +87,7 @@ func (c *Cluster) StartDev() {
 		text, err = os.ReadFile(c.ConfigFile())
 		return err == nil && !slices.Equal(text, stale)
 	}
-	if !await(func() bool { return !dev.alive() || ready() }) || !ready() {
+	if !await(func() bool { return !dev.Alive() || ready() }) || !ready() {
 		c.t.Fatal("`varve dev` did not write cluster.json")
 	}
 	c.adopt(text)
@@ -107,7 +109,7 @@ func (c *Cluster) adopt(clusterFile []byte) {
 		file.Nodes[i].Endpoint = file.Endpoints[i]
 		found, err := os.FindProcess(node.PID)
 		c.must(err)
-		c.running[node.Name] = &process{found}
+		c.running[node.Name] = &child.Process{Process: found}
 	}
 	c.nodes = file.Nodes
 }
@@ -120,12 +122,12 @@ func (c *Cluster) StopDev() {
 	nodes := c.release(names)
 	dev := c.releaseDev()
 	c.must(dev.Signal(syscall.SIGINT))
-	if !dev.awaitEnd() {
+	if !dev.AwaitEnd() {
 		c.t.Error("`varve dev` did not end at Ctrl-C")
 		_ = dev.Kill()
 	}
 	for i, node := range nodes {
-		if node.alive() {
+		if node.Alive() {
 			c.t.Errorf("node %s outlived `varve dev`", names[i])
 			_ = node.Kill()
 		}
@@ -138,11 +140,11 @@ func (c *Cluster) KillDev() {
 	c.Kill(c.Running()...)
 	if dev := c.releaseDev(); dev != nil {
 		_ = dev.Kill() // It fails only if the process has ended.
-		dev.awaitEnd()
+		dev.AwaitEnd()
 	}
 }
 
-func (c *Cluster) releaseDev() *process {
+func (c *Cluster) releaseDev() *child.Process {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	dev := c.dev

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidewater-imaging/varve/lab/processes/child"
 )
 
 // commandTimeout ends a command that hangs, so that its test fails with the logs, and not the whole package.
@@ -56,43 +58,43 @@ func Run(t testing.TB, command Command) Result {
 		ctx = command.Context
 	}
 	var stdout, stderr bytes.Buffer
-	child := exec.CommandContext(ctx, Binary(command.Program), command.Args...)
-	child.Env, child.SysProcAttr = append(os.Environ(), command.Env...), childAttributes()
-	child.Stdin, child.Stdout, child.Stderr = command.Stdin, &stdout, &stderr
+	started := exec.CommandContext(ctx, Binary(command.Program), command.Args...)
+	started.Env, started.SysProcAttr = append(os.Environ(), command.Env...), child.Attributes()
+	started.Stdin, started.Stdout, started.Stderr = command.Stdin, &stdout, &stderr
 	if command.Stdout != nil {
-		child.Stdout = command.Stdout
+		started.Stdout = command.Stdout
 	}
 	if command.Stderr != nil {
-		child.Stderr = io.MultiWriter(&stderr, command.Stderr)
+		started.Stderr = io.MultiWriter(&stderr, command.Stderr)
 	}
 	result := Result{Exit: -1, line: command.Program + " " + strings.Join(command.Args, " ")}
 	began := time.Now()
-	if err := child.Start(); err != nil {
+	if err := started.Start(); err != nil {
 		result.Stderr = err.Error()
 		return result
 	}
-	result.PeakBytes = waitAndMeasure(child)
-	result.Exit, result.Took = child.ProcessState.ExitCode(), time.Since(began)
+	result.PeakBytes = waitAndMeasure(started)
+	result.Exit, result.Took = started.ProcessState.ExitCode(), time.Since(began)
 	result.Stdout, result.Stderr = stdout.String(), stderr.String()
-	if report := crash(result.Stderr); report != "" {
+	if report := child.Crash(result.Stderr); report != "" {
 		t.Errorf("`%s` crashed or raced:\n%s", result.line, report)
 	}
 	return result
 }
 
 // waitAndMeasure polls /proc, since the peak that wait(2) reports includes that of the process which forked.
-func waitAndMeasure(child *exec.Cmd) (peak int64) {
+func waitAndMeasure(started *exec.Cmd) (peak int64) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		_ = child.Wait() // ProcessState says how it ended.
+		_ = started.Wait() // ProcessState says how it ended.
 	}()
 	for {
 		select {
 		case <-ended:
 			return peak
 		case <-time.After(5 * time.Millisecond):
-			if now, err := peakBytes(child.Process.Pid); err == nil {
+			if now, err := child.PeakBytes(started.Process.Pid); err == nil {
 				peak = max(peak, now)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+
+	"github.com/tidewater-imaging/varve/lab/processes/child"
 )
 
 // Kill is `kill -9` of the nodes, all at once. It returns when they have ended.
@@ -30,7 +32,7 @@ func (c *Cluster) end(signal syscall.Signal, names []string) {
 		}
 	}
 	for i, node := range nodes {
-		if !node.awaitEnd() {
+		if !node.AwaitEnd() {
 			c.t.Errorf("node %s did not end at signal %q", names[i], signal)
 			_ = node.Kill()
 		}
@@ -38,7 +40,7 @@ func (c *Cluster) end(signal syscall.Signal, names []string) {
 }
 
 // release returns the nodes' processes, which are no longer expected to live.
-func (c *Cluster) release(names []string) []*process {
+func (c *Cluster) release(names []string) []*child.Process {
 	c.t.Helper()
 	nodes := c.processes(names)
 	c.mu.Lock()
@@ -49,11 +51,11 @@ func (c *Cluster) release(names []string) []*process {
 	return nodes
 }
 
-func (c *Cluster) processes(names []string) []*process {
+func (c *Cluster) processes(names []string) []*child.Process {
 	c.t.Helper()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	nodes := make([]*process, len(names))
+	nodes := make([]*child.Process, len(names))
 	for i, name := range names {
 		if nodes[i] = c.running[name]; nodes[i] == nil {
 			c.t.Fatalf("node %q is not running", name)
@@ -70,7 +72,7 @@ func (c *Cluster) Pause(names ...string) {
 		c.must(node.Signal(syscall.SIGSTOP))
 	}
 	for i, node := range nodes {
-		if !await(func() bool { return node.threadsAre("T") }) {
+		if !await(func() bool { return node.ThreadsAre("T") }) {
 			c.t.Fatalf("node %s did not pause", names[i])
 		}
 	}
@@ -111,7 +113,7 @@ func (c *Cluster) launch(name string, flags []string) {
 		c.t.Fatalf("node %s is running already", name)
 	}
 	c.must(os.MkdirAll(node.Dir, 0o700))
-	started, err := spawn(filepath.Join(node.Dir, logFile), append(node.Command[:len(node.Command):len(node.Command)], flags...))
+	started, err := child.Spawn(filepath.Join(node.Dir, logFile), append(node.Command[:len(node.Command):len(node.Command)], flags...))
 	c.must(err)
 	c.running[name] = started
 }
@@ -123,7 +125,7 @@ func (c *Cluster) awaitListening(name string) {
 		conn, err := net.DialTimeout("tcp", address, Patience)
 		return err == nil && conn.Close() == nil
 	}
-	if !await(func() bool { return !node.alive() || listens() }) || !node.alive() {
+	if !await(func() bool { return !node.Alive() || listens() }) || !node.Alive() {
 		c.t.Fatalf("node %s did not come back", name)
 	}
 }
@@ -146,7 +148,7 @@ func (c *Cluster) Wipe(names ...string) {
 // PeakBytes is the most memory that a running node has had resident since it started.
 func (c *Cluster) PeakBytes(name string) int64 {
 	c.t.Helper()
-	peak, err := peakBytes(c.processes([]string{name})[0].Pid)
+	peak, err := child.PeakBytes(c.processes([]string{name})[0].Pid)
 	c.must(err)
 	return peak
 }
@@ -154,7 +156,7 @@ func (c *Cluster) PeakBytes(name string) int64 {
 // BytesRead is how much a running node has read from files and sockets since it started.
 func (c *Cluster) BytesRead(name string) int64 {
 	c.t.Helper()
-	value, err := statusField(fmt.Sprintf("/proc/%d/io", c.processes([]string{name})[0].Pid), "rchar")
+	value, err := child.StatusField(fmt.Sprintf("/proc/%d/io", c.processes([]string{name})[0].Pid), "rchar")
 	c.must(err)
 	read, err := strconv.ParseInt(value, 10, 64)
 	c.must(err)
@@ -164,7 +166,7 @@ func (c *Cluster) BytesRead(name string) int64 {
 // AwaitEnd waits for a node to end by itself.
 func (c *Cluster) AwaitEnd(name string) {
 	c.t.Helper()
-	if node := c.release([]string{name})[0]; !node.awaitEnd() {
+	if node := c.release([]string{name})[0]; !node.AwaitEnd() {
 		_ = node.Kill()
 		c.t.Fatalf("node %s runs on", name)
 	}

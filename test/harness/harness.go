@@ -22,6 +22,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/tidewater-imaging/varve/lab/processes/child"
 )
 
 const (
@@ -32,7 +34,7 @@ const (
 	logsVariable = "VARVE_TEST_LOGS"
 
 	// Patience bounds the wait for what must happen, but has no promised time. It allows for a busy machine.
-	Patience = 90 * time.Second
+	Patience = child.Patience
 	pollTime = 20 * time.Millisecond
 )
 

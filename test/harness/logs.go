@@ -3,15 +3,15 @@ package harness
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
+
+	"github.com/tidewater-imaging/varve/lab/processes/child"
 )
 
 const (
 	// logFile is where `varve dev` sends a node's output, within the node's directory.
 	logFile    = "serve.log"
 	shownLines = 25
-	crashLines = 60
 )
 
 // Log returns all that a node has printed, over all its starts.
@@ -37,21 +37,10 @@ func (c *Cluster) logs(yield func(name, text string) bool) {
 
 func (c *Cluster) checkLogs() {
 	for name, text := range c.logs {
-		if report := crash(text); report != "" {
+		if report := child.Crash(text); report != "" {
 			c.t.Errorf("%s crashed or raced:\n%s", name, report)
 		}
 	}
-}
-
-// crash returns the start of the first panic or race report in a program's output, or "".
-// It also finds the panics that net/http recovers from.
-func crash(output string) string {
-	at := regexp.MustCompile(`(?m)^panic: |^fatal error: |http: panic serving|WARNING: DATA RACE`).FindStringIndex(output)
-	if at == nil {
-		return ""
-	}
-	lines := strings.SplitN(output[at[0]:], "\n", crashLines+1)
-	return strings.Join(lines[:min(len(lines), crashLines)], "\n")
 }
 
 func (c *Cluster) showLogs() {

@@ -1,54 +1,22 @@
 package harness
 
 import (
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/lab/processes/child"
 )
 
-// Ports are lent in ranges that lie above Varve's defaults and those of scripts/demo.sh (9500 to 9999), and below those
-// that the kernel gives to sockets which ask for none, even where those begin at 16384. So the port of a killed node
-// stays free until the node returns.
-const (
-	firstPort     = 10000
-	portsPerRange = 64
-	portRanges    = 99
-)
-
-// Ports reserves count ports in a row until the test ends, and returns the first. The reservation is a socket
-// that listens just below them, so other processes see it, and it cannot outlive this one.
+// Ports reserves count ports in a row until the test ends, and returns the first.
 func Ports(t testing.TB, count int) int {
 	t.Helper()
-	if count >= portsPerRange {
-		t.Fatalf("a test can reserve %d ports at once, not %d", portsPerRange-1, count)
+	first, reservation, err := child.Ports(count)
+	if err != nil {
+		t.Fatal(err)
 	}
-	for _, i := range rand.Perm(portRanges) {
-		port := firstPort + i*portsPerRange
-		guard, err := net.Listen("tcp", loopback(port))
-		if err != nil {
-			continue
-		}
-		if allFree(port+1, count) {
-			t.Cleanup(func() { _ = guard.Close() })
-			return port + 1
-		}
-		_ = guard.Close()
-	}
-	t.Fatal("no range of ports is free")
-	return 0
+	t.Cleanup(func() { _ = reservation.Close() })
+	return first
 }
 
-// allFree dials and does not listen: a process that is being forked would hold a copy of a listening socket
-// for a moment after it is closed.
-func allFree(first, count int) bool {
-	for port := first; port < first+count; port++ {
-		if conn, err := net.DialTimeout("tcp", loopback(port), Patience); err == nil {
-			_ = conn.Close()
-			return false
-		}
-	}
-	return true
-}
+func loopback(port int) string { return child.Loopback(port) }
 
-func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+func await(condition func() bool) bool { return child.Await(condition) }
