@@ -76,6 +76,8 @@ type Config struct {
 	FS       vfs.FS
 	Listener net.Listener
 	Dial     membership.Dial
+	// SharesProcess says that the process is not this node's alone, so the node neither limits its memory nor reports on it.
+	SharesProcess bool
 }
 
 func (c Config) withDefaults() (Config, error) {

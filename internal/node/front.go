@@ -58,13 +58,13 @@ type running struct {
 	api http.Handler
 }
 
-func newFront(newcomer *membership.Newcomer, log *slog.Logger) *front {
+func newFront(newcomer *membership.Newcomer, config Config) *front {
 	f := &front{newcomer: newcomer, opened: make(chan struct{})}
 	f.init = api.Method(f.found)
-	f.metrics = newMetrics(&f.running)
+	f.metrics = newMetrics(&f.running, config.SharesProcess)
 	f.server = &http.Server{
 		Handler: f, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}
 	return f
 }

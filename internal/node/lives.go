@@ -86,7 +86,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	front := newFront(membership.NewNewcomer(n.members, identity, n.describe), n.Log)
+	front := newFront(membership.NewNewcomer(n.members, identity, n.describe), n.Config)
 	front.serve(n.Listener, stop)
 	defer front.stop()
 	err = n.live(ctx, front)

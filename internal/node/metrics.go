@@ -13,7 +13,7 @@ import (
 )
 
 // newMetrics serves /metrics. Every figure is there from the start, and is 0 while the node lacks what it measures.
-func newMetrics(current *atomic.Pointer[running]) http.Handler {
+func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handler {
 	figure := func(read func(membership.Parts) uint64) func() float64 {
 		return func() float64 {
 			if r := current.Load(); r != nil {
@@ -31,9 +31,10 @@ func newMetrics(current *atomic.Pointer[running]) http.Handler {
 		}
 	}
 	registry := prometheus.NewRegistry()
+	if !sharesProcess {
+		registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	}
 	registry.MustRegister(
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		collectors.NewGoCollector(),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_elections_total", Help: "How often a replica on this node became its group's leader.",
 		}, figure(elections)),

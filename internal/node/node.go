@@ -83,7 +83,7 @@ func (n *node) prepare() (*membershippb.Identity, error) {
 	if err := n.introduce(identity, address); err != nil {
 		return nil, err
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
+	if !n.SharesProcess && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(n.memoryLimitBytes())
 	}
 	// To open a damaged store as a new one would hide the damage from the incarnation that it still belongs to.
