@@ -17,6 +17,7 @@ import (
 // The promises, by their names in docs/promises.md.
 const (
 	linearizable   = "linearizable"
+	searchedOrder  = "linearizable-by-search"
 	wholeCommits   = "whole-commits"
 	oneWinner      = "one-winner"
 	appliedOnce    = "applied-once"
@@ -139,6 +140,7 @@ func (c *checker) checkNamespace() {
 		c.checkCollection()
 		c.checkReadBack()
 		c.checkOrder()
+		c.askPorcupine()
 	}
 }
 
@@ -147,6 +149,9 @@ func (verdict *Verdict) countFaults() {
 	for _, fault := range verdict.record.Faults {
 		erasedBytes += fault.ErasedBytes
 		verdict.Counts["faults"]++
+		if verdict.record.AllNoted {
+			verdict.Counts["faults: "+fault.Kind]++
+		}
 		verdict.Counts["new leaders"] += fault.NewLeaders
 		verdict.Counts[Expiring+"new leaders"] += fault.NewCollectors
 		verdict.Counts[Expiring+"shards erased during faults"] += fault.Erased

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 const (
 	recordFile = "record.json.zst"
 	linesEnd   = ".jsonl.zst"
+	// maxListed bounds the breaches in verdict.json.
+	maxListed = 20
 )
 
 // Keep writes the record into a folder, which it makes if need be.
@@ -114,9 +117,24 @@ func (v Verdict) Keep(dir string) error { return errors.Join(v.record.Keep(dir),
 
 // Report writes verdict.json and picture.html into a folder.
 func (v Verdict) Report(dir string) error {
+	var picture bytes.Buffer
 	text, err := json.MarshalIndent(v, "", " ")
-	if err != nil {
+	if err = errors.Join(err, v.draw(&picture), os.MkdirAll(dir, 0o755)); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, "verdict.json"), append(text, '\n'), 0o644)
+	return errors.Join(os.WriteFile(filepath.Join(dir, "verdict.json"), append(text, '\n'), 0o644),
+		os.WriteFile(filepath.Join(dir, "picture.html"), picture.Bytes(), 0o644))
+}
+
+// MarshalJSON gives a short verdict: the evidence is in the picture.
+func (v Verdict) MarshalJSON() ([]byte, error) {
+	breaches := []string{}
+	for _, breach := range v.Breaches[:min(len(v.Breaches), maxListed)] {
+		breach.Evidence = nil
+		breaches = append(breaches, breach.String())
+	}
+	return json.Marshal(map[string]any{
+		"format": recordFormat, "outcome": v.Outcome(), "seed": v.record.Seed, "began": v.record.Epoch, "load_s": int(v.record.LoadEnded.Seconds()),
+		"broken": v.Broken, "breaches": breaches, "lacks": append([]string{}, v.Lacks...), "counts": v.Counts,
+	})
 }

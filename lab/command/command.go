@@ -20,7 +20,9 @@ import (
 const (
 	exitWrong   = 1
 	exitInvalid = 2
-	exitFailed  = 5
+	// exitInconclusive is a check in which too little happened.
+	exitInconclusive = 3
+	exitFailed       = 5
 )
 
 // exitError is a failure that is not the caller's bad usage.
@@ -43,7 +45,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		SilenceErrors: true, SilenceUsage: true,
 	}
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print the report, or the error, as JSON")
-	root.AddCommand(a.loadCommand(), a.mergeCommand())
+	root.AddCommand(a.loadCommand(), a.mergeCommand(), a.checkCommand())
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -56,7 +58,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		status, code = exit.status, errs.From(exit.error, errs.Unavailable).GetCode()
 	}
 	fmt.Fprintln(stderr, "varve-lab:", err)
-	if a.json && status != exitWrong {
+	if a.json && status != exitWrong && status != exitInconclusive {
 		_ = json.NewEncoder(stdout).Encode(map[string]any{"error": map[string]string{"code": code, "message": err.Error()}})
 	}
 	return status
