@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build test ordeal model seeds soak scale-bench lint proto demo clean
+.PHONY: build test faults fuzz ordeal model seeds soak scale-bench lint proto demo clean
 .NOTPARALLEL:
 
 build:
@@ -54,6 +54,20 @@ FIRST ?= 1
 SEEDS ?= 100000
 seeds:
 	GOGC=800 go test -count=1 -timeout 0 -v -run TestRandomHistories ./internal/namespace -seeds.first $(FIRST) -seeds.count $(SEEDS)
+
+# Every fuzzer for FUZZTIME, on one core each and JOBS at once. RUN picks them by name. `make test` runs only their
+# seeds and corpora. An input that fails is kept in its package's testdata/fuzz, where it fails `go test` until it is fixed.
+FUZZTIME ?= 10m
+JOBS ?= 4
+fuzz:
+	scripts/fuzz.sh '$(RUN)' $(FUZZTIME) $(JOBS)
+
+# Clusters of real processes under faults that each seed draws for MINUTES, JOBS at once. FLAGS go to `varve-lab faults`.
+# A run that fails leaves its record, picture, schedule and logs, and says where.
+MINUTES ?= 2.5
+faults: SEEDS = 50
+faults: build
+	CGO_ENABLED=0 bin/varve-lab faults --first $(FIRST) --seeds $(SEEDS) --minutes $(MINUTES) --at-once $(JOBS) $(FLAGS)
 
 # The life cycle's models hold in every interleaving, and break without any one of their rules.
 model:

@@ -45,7 +45,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		SilenceErrors: true, SilenceUsage: true,
 	}
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print the report, or the error, as JSON")
-	root.AddCommand(a.loadCommand(), a.mergeCommand(), a.checkCommand())
+	root.AddCommand(a.loadCommand(), a.faultsCommand(), a.mergeCommand(), a.checkCommand())
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -27,8 +27,9 @@ import (
 
 const (
 	// maxNodes counts those that were removed too.
-	maxNodes = 40
-	zones    = "abcd"
+	maxNodes  = 40
+	zones     = "abcd"
+	logFolder = "logs"
 	// joinCount nodes, the newest, are named to a node that starts, beside as many of the oldest.
 	joinCount = 4
 )
@@ -104,7 +105,7 @@ func (s *Site) Close() {
 }
 
 // LogDir has a file for each node.
-func (s *Site) LogDir() string { return filepath.Join(s.dir, "logs") }
+func (s *Site) LogDir() string { return filepath.Join(s.dir, logFolder) }
 
 // Traits has timers that are about as short as a busy machine allows.
 func (s *Site) Traits() faults.Traits {

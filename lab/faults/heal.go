@@ -1,0 +1,235 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+)
+
+const operator = "operator"
+
+// heal follows the end of all scenes. It returns once the cluster is whole and no damage can still be hidden, so that
+// the protection covers new losses again.
+func (n *nemesis) heal() {
+	n.start(operator, n.where(present)...)
+	n.refill(operator, false)
+	ctx, stop := context.WithCancel(n.ctx)
+	var attending sync.WaitGroup
+	attending.Go(func() { n.attend(ctx) })
+	for _, node := range n.where(func(m *member) bool { return m.gone }) {
+		n.await("the removal of "+node, func() error { return n.remove(node) })
+	}
+	for _, node := range n.where(func(m *member) bool { return m.leaving || m.staying }) {
+		n.await("the end of the drain of "+node, func() error { return n.endDrain(node) })
+	}
+	n.await("every node to serve, and good health", n.checkServing)
+	for _, node := range n.where(func(m *member) bool { return present(m) && m.since.rotten }) {
+		n.awaitScrubs(node)
+	}
+	n.awaitWhole()
+	stop()
+	attending.Wait()
+	if n.heedEndings(); n.ctx.Err() == nil {
+		n.say(operator, "the cluster is whole")
+		n.locked(func() {
+			for _, m := range n.members {
+				m.since = sinceHealing{}
+			}
+			n.result.Healings++
+		})
+	}
+}
+
+// await fails the run if a wait does not end.
+func (n *nemesis) await(what string, try func() error) {
+	deadline := time.Now().Add(n.Patience)
+	for err := try(); err != nil && n.sleep(n.DownAfter/8); err = try() {
+		if time.Now().After(deadline) {
+			n.fail(fmt.Errorf("waited %v for %s: %w", n.Patience, what, err))
+		}
+	}
+}
+
+func (n *nemesis) status(through ...string) (status client.Status, err error) {
+	err = n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) (err error) {
+		status, err = c.Status(ctx)
+		return err
+	}, through...)
+	return status, err
+}
+
+// attend is all the help that the cluster gets, and each kind is given only for the fault that can call for it.
+func (n *nemesis) attend(ctx context.Context) {
+	named := map[string]time.Time{}
+	for turn := 0; pause(ctx, n.DownAfter/2); turn++ {
+		nodes := n.where(sound)
+		if len(nodes) == 0 || len(n.where(func(m *member) bool { return m.since.lostShards })) == 0 {
+			continue
+		}
+		status, err := n.status(nodes[turn%len(nodes)])
+		if err != nil {
+			continue
+		}
+		// A disk that gave errors is not used again until its node restarts.
+		for _, node := range n.where(func(m *member) bool { return present(m) && m.since.failed }) {
+			if names(status, "META_DISK_FAILED", node) || names(status, "STORE_DISK_FAILED", node) {
+				n.edit(node, func(m *member) { m.since.failed = false })
+				n.end(operator, byStop, node)
+				n.start(operator, node)
+			}
+		}
+		// Rule 8: beside a voter that has restarted, a group may wait for one whose replica is lost.
+		for _, node := range n.where(func(m *member) bool { return present(m) && m.since.lostReplicas }) {
+			switch doubted := n.where(func(m *member) bool { return m.Name != node && m.since.restarted }); {
+			case len(doubted) == 0 || !names(status, "GROUP_WAITING", "rm "+node):
+			case named[node].IsZero():
+				named[node] = time.Now()
+			case time.Since(named[node]) > n.DownAfter:
+				delete(named, node)
+				n.locked(func() { n.result.Waits++ })
+				_ = n.remove(node) // If the wait goes on, it is tried again.
+				n.refill(operator, false)
+			}
+		}
+	}
+}
+
+func names(status client.Status, code, culprit string) bool {
+	word := regexp.MustCompile(`\b` + regexp.QuoteMeta(culprit) + `\b`)
+	return slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code == code && word.MatchString(p.Message) })
+}
+
+// remove is `node rm`, never with force: within the protection nothing may depend on the node. One that runs on a new
+// disk stays a member.
+func (n *nemesis) remove(node string) error {
+	n.edit(node, func(m *member) { m.removing = true })
+	var members []client.Node
+	var refusal error
+	err := n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) (err error) {
+		_, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{})
+		n.say(operator, "node rm %s: %s", node, outcome(refusal))
+		status, err := c.Status(ctx)
+		if members = status.Nodes; err == nil && status.RootLeader == "" {
+			err = errors.New("the root does not answer")
+		}
+		return err
+	}, without(n.where(sound), node)...)
+	if err != nil || slices.ContainsFunc(members, func(m client.Node) bool { return m.Name == node }) {
+		return errors.Join(errors.New("it is still a member"), refusal, err)
+	}
+	n.watch.RemoveGateway(node)
+	n.end(operator, byKill, node)
+	n.heedEndings()
+	n.must(n.site.Wipe(node))
+	n.noteBack(node)
+	n.edit(node, func(m *member) { *m = member{Node: m.Node, retired: true, removing: true, since: m.since} })
+	return nil
+}
+
+func (n *nemesis) endDrain(node string) error {
+	m := n.look(node)
+	if m.retired {
+		return nil
+	}
+	err := n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) error {
+		if m.staying {
+			return c.CancelDrain(ctx, node)
+		}
+		drain, err := c.GetDrain(ctx, node)
+		switch {
+		case err != nil || drain.Drained:
+			return err
+		case !drain.Draining:
+			err = c.DrainNode(ctx, node)
+		}
+		return errors.Join(fmt.Errorf("%+v", drain), err)
+	}, without(n.where(sound), node)...)
+	switch {
+	case err != nil && m.removing && n.remove(node) == nil: // An earlier removal whose answer was lost.
+		return nil
+	case err != nil:
+		return err
+	case m.leaving:
+		return n.remove(node)
+	}
+	n.say(operator, "cancel the drain of %s", node)
+	n.edit(node, func(m *member) { m.staying = false })
+	return nil
+}
+
+// checkServing asks every node, since the map may not yet show that one is waiting to be admitted.
+func (n *nemesis) checkServing() error {
+	status, err := n.status()
+	if err != nil {
+		return err
+	}
+	nodes := n.where(present)
+	if slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code != "TOO_FEW_ZONES" }) || status.NodesUp != len(nodes) {
+		return fmt.Errorf("%d of %d nodes are up: %v", status.NodesUp, len(nodes), status.Problems)
+	}
+	for _, node := range nodes {
+		if err := n.ask(n.DownAfter, func(ctx context.Context, c *client.Client) error {
+			_, err := c.ListNamespaces(ctx)
+			return err
+		}, node); err != nil {
+			return fmt.Errorf("%s: %w", node, err)
+		}
+	}
+	return nil
+}
+
+// awaitScrubs waits for the rest of the passes under way, and for all of the next, which must find what is rotten.
+func (n *nemesis) awaitScrubs(node string) {
+	counters, from := []string{"varve_scrub_passes_total", "varve_meta_scrubs_total"}, map[string]float64{}
+	n.await(node+" to have scrubbed all its files", func() error {
+		if m := n.look(node); !present(&m) {
+			return nil
+		}
+		metrics, err := n.metrics(node)
+		for _, counter := range counters {
+			now, found := metrics[counter]
+			// A node that opens its parts anew counts from 0.
+			if was, seen := from[counter]; found && (!seen || now < was) {
+				from[counter] = now
+			}
+			if now < from[counter]+2 {
+				err = errors.Join(err, fmt.Errorf("%s has gone from %v to %v", counter, from[counter], now))
+			}
+		}
+		return err
+	})
+}
+
+func (n *nemesis) metrics(node string) (map[string]float64, error) {
+	ctx, cancel := context.WithTimeout(n.ctx, n.DownAfter)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.look(node).URL+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	response, err := (&http.Client{Transport: n.site.Transport()}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if number, err := strconv.ParseFloat(value, 64); err == nil {
+			metrics[name] = number
+		}
+	}
+	return metrics, err
+}

@@ -1,0 +1,88 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/lab/check"
+)
+
+// Only a scene that is alone knows what must work. It then lets its fault last until the probes have their answers.
+
+// holdCarryingOn waits while at most one node is out, which no namespace may feel for long.
+func (s *scene) holdCarryingOn(length time.Duration, out ...string) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	// A probe would stretch every blink to an election.
+	if through := s.others(out...); s.alone && len(through) >= s.widest && (length > 10*s.Tick || s.oneIn(3)) {
+		s.say(s.name, "probe that every namespace carries on")
+		for _, name := range s.watch.Namespaces() {
+			probes.Go(func() { s.probe(name, check.ExpectSuccess, through) })
+		}
+	}
+	s.sleep(length)
+}
+
+// holdRefusing waits while some gateways cannot count on the nodes that are out. If those are most of the group, they must refuse.
+func (s *scene) holdRefusing(length time.Duration, out, through []string) {
+	until, left := time.Now().Add(length), without(s.voters, out...)
+	if s.alone && s.group != root && 2*len(left) < len(s.voters) && s.oneIn(2) && s.keptItsVoters() {
+		// A gateway with a replica of its own is the likeliest to answer.
+		through = append(without(through, without(through, left...)...), s.shuffled(without(through, left...))...)
+		through = through[:min(len(through), 2)]
+		s.say(s.name, "probe that %s is refused at %v", s.group, through)
+		s.probe(s.group, check.ExpectRefusal, through)
+	}
+	s.sleep(time.Until(until))
+}
+
+func (s *scene) probe(namespace, expect string, through []string) {
+	// The probe is not cut short by a failure elsewhere, which the record would show as one more.
+	if s.ctx.Err() == nil {
+		s.watch.Probe(context.WithoutCancel(s.ctx), namespace, expect, through...)
+	}
+	s.locked(func() { s.result.Probes++ })
+}
+
+// keptItsVoters is asked once the majority is out. A successor may have the vote already, but that makes no majority
+// until a voter has left, and none leaves before the map lists its successor.
+func (s *scene) keptItsVoters() bool {
+	return s.ask(s.DownAfter, func(ctx context.Context, c *client.Client) error {
+		entries, err := c.ListNamespaces(ctx)
+		if err == nil && !slices.ContainsFunc(entries, func(e client.NamespaceEntry) bool {
+			return e.Name == s.group && len(e.Replicas) == len(s.voters) && len(without(e.Replicas, s.voters...)) == 0
+		}) {
+			err = errors.New("its voters have changed")
+		}
+		return err
+	}) == nil
+}
+
+func (n *nemesis) awaitWhole() {
+	if n.ctx.Err() == nil {
+		n.must(n.watch.AwaitWhole(n.ctx))
+	}
+}
+
+// noteOut and noteBack tell the record when a node surely ran no code.
+func (n *nemesis) noteOut(node, how string, begun time.Duration) {
+	now := n.watch.Now()
+	n.edit(node, func(m *member) {
+		if m.out == nil {
+			m.out = &check.Fault{Kind: how, Nodes: []string{node}, Begun: begun, From: now, Dead: true}
+		}
+	})
+}
+
+func (n *nemesis) noteBack(node string) {
+	var out *check.Fault
+	if n.edit(node, func(m *member) { out, m.out = m.out, nil }); out != nil {
+		out.Until = n.watch.Now()
+		out.Ended = out.Until
+		n.watch.Note(*out)
+	}
+}
