@@ -135,8 +135,9 @@ func (c *checker) writesTo(path string, effects []effect, reads []*Call) (all []
 	return all
 }
 
+// shows passes over the paths that an error blames.
 func (c *Call) shows(path string) (File, bool) {
-	if i := slices.IndexFunc(c.Files, func(file File) bool { return file.Path == path }); i >= 0 {
+	if i := slices.IndexFunc(c.Files, func(file File) bool { return file.Path == path }); i >= 0 && c.Code == CodeOK {
 		return c.Files[i], true
 	}
 	return File{}, false
