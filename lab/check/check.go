@@ -80,10 +80,12 @@ type checker struct {
 	// sightings are what the answers claim about the order of things.
 	sightings []sighting
 	digests   map[span]string
+	// searchSteps is what Porcupine may spend on a window.
+	searchSteps int
 }
 
 func newChecker(record *Record, history *History) *checker {
-	return &checker{History: history, record: record, verdict: newVerdict(record), made: map[int]uint64{}, digests: map[span]string{}}
+	return &checker{History: history, record: record, verdict: newVerdict(record), made: map[int]uint64{}, digests: map[span]string{}, searchSteps: windowSteps}
 }
 
 // Check holds the record against every promise, and its counts against the floors.

@@ -224,7 +224,7 @@ func (c *checker) search(register string, first int64, window []access) bool {
 		Step: func(state, input, _ any) (bool, any) {
 			a, value := input.(*access), state.(int64)
 			steps++
-			return steps < windowSteps && (a.from == anything || value == anything || value == a.from), a.to
+			return steps < c.searchSteps && (a.from == anything || value == anything || value == a.from), a.to
 		},
 		DescribeOperation: func(input, _ any) string { return input.(*access).String() },
 		DescribeState:     func(state any) string { return valueName(state.(int64)) },
@@ -238,7 +238,7 @@ func (c *checker) search(register string, first int64, window []access) bool {
 	switch {
 	case porcupine.CheckOperations(model, history):
 		return true
-	case steps >= windowSteps:
+	case steps >= c.searchSteps:
 		c.verdict.Lacks = append(c.verdict.Lacks, fmt.Sprintf("Porcupine gave up on %s of %s at %v", register, c.Name, window[0].start))
 	default:
 		steps = 0
