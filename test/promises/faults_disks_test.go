@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-imaging/varve/lab/check"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -53,16 +54,15 @@ func (h *healingRun) returnWithout(disk string, noticed bool, prepare func(node 
 		rewind := prepare(victim)
 		rejoin := h.cutOff(behind)
 		defer rejoin()
-		w := rec.declare(Write{Changes: []Change{{Path: "probe", Content: &Content{h.random.Uint64(), 100}}}})
-		rec.send(h.t.Context(), libraryDoor{h.cluster.Client(victim, ahead)}, rec.newRequest(w), Call{Kind: kindWrite, Expect: expectSuccess})
-		fault := Fault{Kind: "return with " + disk + " and cut off the second", Nodes: []string{victim, ahead}, Harm: &Harm{}}
+		rec.Put(h.t.Context(), check.ClientDoor{Client: h.cluster.Client(victim, ahead)}, "probe", check.Content{Seed: h.random.Uint64(), Size: 100}, check.ExpectSuccess)
+		fault := check.Fault{Kind: "return with " + disk + " and cut off the second", Nodes: []string{victim, ahead}, Harm: &check.Harm{}}
 		if noticed {
 			fault.Harm.Replaced = h.diskOf(victim)
 		}
 		if h.seat(behind); !slices.Equal(slices.Sorted(slices.Values(nodes)), slices.Sorted(slices.Values(rec.Replicas))) {
 			return fmt.Errorf("%s went from %v to %v", rec.Name, nodes, rec.Replicas)
 		}
-		h.harm(fault, func(fault *Fault) {
+		h.harm(fault, func(fault *check.Fault) {
 			defer h.cutOff(ahead)()
 			h.cluster.Kill(victim)
 			rewind()
@@ -79,10 +79,10 @@ func (h *healingRun) cutOff(node string) (heal func()) {
 }
 
 // diskOf asks the node itself, since another gateway's map may be old.
-func (h *healingRun) diskOf(node string) Holder {
+func (h *healingRun) diskOf(node string) check.Holder {
 	status, err := h.cluster.Client(node).Status(h.t.Context())
 	h.must(err)
-	return Holder{Node: node, Disk: (&Survey{Status: status}).node(node).Incarnation}
+	return check.Holder{Node: node, Disk: (&check.Survey{Status: status}).Node(node).Incarnation}
 }
 
 const metricScrubPasses = "varve_scrub_passes_total"
@@ -90,7 +90,7 @@ const metricScrubPasses = "varve_scrub_passes_total"
 // rotShards flips bits all over a running store, and in one copy that no one reads. Another node is cut off meanwhile.
 func (h *healingRun) rotShards() {
 	path, content := h.addKeepsake()
-	var layout Layout
+	var layout check.Layout
 	harness.Eventually(h.t, "the layout of "+path, func() (err error) {
 		layout, err = h.locate(h.t.Context(), h.recorders[2], path, false) // That namespace keeps copies.
 		return err
@@ -100,11 +100,11 @@ func (h *healingRun) rotShards() {
 	other := h.shuffled(h.cluster.Names(rotten.Node, layout.Shards[1].Node, layout.Shards[2].Node))[:1]
 	h.seat()
 	var passes float64
-	h.harm(Fault{Kind: "flip bits in the shards of " + rotten.Node + " and cut off", Nodes: other, Harm: &Harm{Rotten: rotten}}, func(fault *Fault) {
+	h.harm(check.Fault{Kind: "flip bits in the shards of " + rotten.Node + " and cut off", Nodes: other, Harm: &check.Harm{Rotten: rotten}}, func(fault *check.Fault) {
 		h.cluster.Pause(rotten.Node)
 		found := 0
 		for _, file := range h.filesOf(rotten.Node, "store/segments/*", "store/large/*", "store/large/*/*") {
-			found += h.flip(file, content.bytes()[keepsakeBytes/2:][:needleBytes])
+			found += h.flip(file, content.Bytes()[keepsakeBytes/2:][:needleBytes])
 		}
 		if h.cluster.Resume(rotten.Node); found == 0 {
 			h.t.Errorf("no file of %s holds %s", rotten.Node, path)
@@ -129,7 +129,7 @@ func (h *healingRun) rotShards() {
 // damageLogs crashes a leader, flips bits in its log and tables, and cuts its files of shards short.
 func (h *healingRun) damageLogs() {
 	nodes := h.leaderFirst(h.anyNamespace())[:1]
-	h.harm(Fault{Kind: "crash, flip bits in logs and tables, and cut shards short", Nodes: nodes}, func(fault *Fault) {
+	h.harm(check.Fault{Kind: "crash, flip bits in logs and tables, and cut shards short", Nodes: nodes}, func(fault *check.Fault) {
 		h.cluster.Kill(nodes...)
 		for _, file := range h.filesOf(nodes[0], "meta/log/*.log", "meta/tables/*.sst") {
 			h.flip(file, nil)

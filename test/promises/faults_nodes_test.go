@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/lab/check"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -16,7 +17,7 @@ func (h *healingRun) fillVacancies() {
 	for _, zone := range h.vacancies {
 		name := h.cluster.Join(zone)
 		h.record.Zones[name], h.record.Joined = zone, append(h.record.Joined, name)
-		h.direct = append(h.direct, rawDoor{name, h.cluster.Node(name).Endpoint, h.direct[0].http})
+		h.AddGateway(check.Gateway{Name: name, URL: h.cluster.Node(name).Endpoint})
 	}
 	if len(h.vacancies) > 0 {
 		h.cluster.AwaitMap()
@@ -37,14 +38,14 @@ func (h *healingRun) destroyInAZone() {
 		for _, first := range nodes {
 			zone := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return h.record.Zones[node] != h.record.Zones[first] })
 			victims = zone[:3]
-			loss := Fault{Nodes: victims}
-			if !loss.takesMajority(root) && !slices.ContainsFunc(h.recorders, func(rec *recorder) bool { return loss.takesMajority(rec.Replicas) }) {
+			loss := check.Fault{Nodes: victims}
+			if !loss.TakesMajority(root) && !slices.ContainsFunc(h.recorders, func(rec *check.Recorder) bool { return loss.TakesMajority(rec.Replicas) }) {
 				return nil
 			}
 		}
 		return fmt.Errorf("each zone has most of some group; the root is on %v", root)
 	})
-	h.harm(Fault{Kind: "destroy three nodes of a zone", Nodes: victims, Harm: &Harm{Gone: victims}}, func(fault *Fault) {
+	h.harm(check.Fault{Kind: "destroy three nodes of a zone", Nodes: victims, Harm: &check.Harm{Gone: victims}}, func(fault *check.Fault) {
 		h.destroy(victims...)
 		h.hold(fault, 0)
 	})
@@ -53,7 +54,7 @@ func (h *healingRun) destroyInAZone() {
 // destroyALeader also pauses one of its followers, which must not be taken for lost.
 func (h *healingRun) destroyALeader() {
 	nodes := h.leaderFirst(h.trio())[:2]
-	h.harm(Fault{Kind: "destroy a leader and pause a follower", Nodes: nodes, Harm: &Harm{Gone: nodes[:1]}}, func(fault *Fault) {
+	h.harm(check.Fault{Kind: "destroy a leader and pause a follower", Nodes: nodes, Harm: &check.Harm{Gone: nodes[:1]}}, func(fault *check.Fault) {
 		h.cluster.Pause(nodes[1])
 		h.destroy(nodes[0])
 		h.hold(fault, shortOutage)
@@ -65,7 +66,7 @@ func (h *healingRun) destroyALeader() {
 func (h *healingRun) crashBesideADeadVoter() {
 	nodes := h.shuffled(h.leaderFirst(h.trio()))[:2]
 	dead, crashed := nodes[0], nodes[1]
-	h.harm(Fault{Kind: "destroy a voter, crash another, and remove the first", Nodes: nodes, Harm: &Harm{Gone: nodes[:1], Waits: true}}, func(fault *Fault) {
+	h.harm(check.Fault{Kind: "destroy a voter, crash another, and remove the first", Nodes: nodes, Harm: &check.Harm{Gone: nodes[:1], Waits: true}}, func(fault *check.Fault) {
 		h.cluster.Kill(nodes...)
 		h.cluster.Wipe(dead)
 		h.cluster.Restart(crashed)
@@ -76,15 +77,15 @@ func (h *healingRun) crashBesideADeadVoter() {
 }
 
 // holdUntilNamed makes a fault last until `status` says that a group waits for the node, or the time for that is up.
-func (h *healingRun) holdUntilNamed(fault *Fault, node string) {
-	for deadline := time.Now().Add(probeRetryBudget); time.Now().Before(deadline); time.Sleep(surveyPoll) {
-		s := &Survey{Start: time.Since(h.epoch)}
+func (h *healingRun) holdUntilNamed(fault *check.Fault, node string) {
+	for deadline := time.Now().Add(check.ProbeRetryBudget); time.Now().Before(deadline); time.Sleep(surveyPoll) {
+		s := &check.Survey{Start: h.Now()}
 		s.Status, _ = h.surveyor.Status(h.t.Context()) // No answer names no one.
-		if h.file(s); s.namesWaitFor(node) {
+		if h.file(s); s.NamesWaitFor(node) {
 			break
 		}
 	}
-	fault.Until = time.Since(h.epoch)
+	fault.Until = h.Now()
 }
 
 func (h *healingRun) remove(node string) {
@@ -98,7 +99,7 @@ func (h *healingRun) remove(node string) {
 func (h *healingRun) drain() {
 	nodes := h.leaderFirst(h.anyNamespace())
 	leaver, crashed := nodes[0], nodes[1]
-	h.harm(Fault{Kind: "drain " + leaver + ", crash another, and remove it", Nodes: []string{crashed}, Harm: &Harm{Gone: nodes[:1]}}, func(fault *Fault) {
+	h.harm(check.Fault{Kind: "drain " + leaver + ", crash another, and remove it", Nodes: []string{crashed}, Harm: &check.Harm{Gone: nodes[:1]}}, func(fault *check.Fault) {
 		h.must(h.patient.DrainNode(h.t.Context(), leaver))
 		h.cluster.Kill(crashed)
 		h.cluster.Restart(crashed)
@@ -106,12 +107,12 @@ func (h *healingRun) drain() {
 		harness.Eventually(h.t, "the drain of "+leaver, func() error {
 			drain, err := h.patient.GetDrain(h.t.Context(), leaver)
 			if err == nil && !drain.Drained {
-				time.Sleep(restPoll) // Each question makes every namespace scan its packs.
+				time.Sleep(check.RestPoll) // Each question makes every namespace scan its packs.
 				err = fmt.Errorf("%+v", drain)
 			}
 			return err
 		})
-		fault.Harm.Drained = time.Since(h.epoch)
+		fault.Harm.Drained = h.Now()
 		h.remove(leaver)
 		h.cluster.AwaitEnd(leaver)
 		h.cluster.Wipe(leaver)
@@ -121,7 +122,7 @@ func (h *healingRun) drain() {
 // restartInTurn stops and starts each replica of a group as soon as the cluster says that it can be spared.
 func (h *healingRun) restartInTurn() {
 	nodes := h.leaderFirst(h.trio())
-	h.harm(Fault{Kind: "restart in turn", Nodes: nodes}, func(*Fault) {
+	h.harm(check.Fault{Kind: "restart in turn", Nodes: nodes}, func(*check.Fault) {
 		defer h.keepProbing()()
 		for _, node := range nodes {
 			harness.Eventually(h.t, "leave to stop "+node, func() error {
@@ -132,24 +133,25 @@ func (h *healingRun) restartInTurn() {
 				return err
 			})
 			h.cluster.Stop(node)
-			h.probe(Fault{})
+			h.probe(check.Fault{})
 			h.cluster.Restart(node)
 		}
 	})
 }
 
+const probeRest = 20 * time.Millisecond
+
 // keepProbing writes and lists every namespace without a break, until the function that it returns is called. No call may fail.
 func (h *healingRun) keepProbing() (stop func()) {
 	var probes sync.WaitGroup
-	stopped, d := make(chan struct{}), libraryDoor{h.cluster.Client(h.cluster.Running()...)}
+	stopped, d := make(chan struct{}), check.ClientDoor{Client: h.cluster.Client(h.cluster.Running()...)}
 	for _, rec := range h.recorders {
-		j := &job{recorder: rec, random: h.fork()}
+		random := h.fork()
 		probes.Go(func() {
-			for j.rest(stopped, meanRest) {
-				ctx, cancel := context.WithTimeout(h.t.Context(), clientBound+time.Second)
-				w := rec.declare(Write{Changes: []Change{{Path: "probe", Content: &Content{j.random.Uint64(), 100}}}})
-				rec.send(ctx, d, rec.newRequest(w), Call{Kind: kindWrite, Expect: expectSuccess})
-				rec.read(ctx, d, Call{Path: "probe", Expect: expectSuccess})
+			for pause(random, stopped, probeRest) {
+				ctx, cancel := context.WithTimeout(h.t.Context(), check.ClientBound+time.Second)
+				rec.Put(ctx, d, "probe", check.Content{Seed: random.Uint64(), Size: 100}, check.ExpectSuccess)
+				rec.Read(ctx, d, check.Call{Path: "probe", Expect: check.ExpectSuccess})
 				cancel()
 			}
 		})

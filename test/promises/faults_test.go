@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/lab/check"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -56,14 +57,14 @@ func (r *run) wipe() {
 	wiped, followers := []string{r.leader(victim)}, r.followers(victim)
 	behind, ahead := followers[0], followers[1]
 	for _, other := range r.shuffled(r.cluster.Names(victim.Replicas...)) {
-		both := Fault{Nodes: []string{wiped[0], other}}
-		if !slices.ContainsFunc(r.recorders, func(rec *recorder) bool { return both.takesMajority(rec.Replicas) }) {
+		both := check.Fault{Nodes: []string{wiped[0], other}}
+		if !slices.ContainsFunc(r.recorders, func(rec *check.Recorder) bool { return both.TakesMajority(rec.Replicas) }) {
 			wiped = both.Nodes
 			break
 		}
 	}
 	r.record.Wiped = wiped
-	fault := Fault{Kind: "leave a follower behind, pause the first and wipe the rest", Nodes: append([]string{ahead}, wiped...), Crashed: behind, Awaited: ahead}
+	fault := check.Fault{Kind: "leave a follower behind, pause the first and wipe the rest", Nodes: append([]string{ahead}, wiped...), Crashed: behind, Awaited: ahead}
 	r.outageOf(fault, shortOutage, func(...string) {
 		// It is killed, since a paused node would find the entries that it missed in its sockets.
 		r.cluster.Kill(behind)
@@ -80,11 +81,11 @@ func (r *run) wipe() {
 
 // outage keeps the nodes out for at least the time given, and until the probes have their answers.
 func (r *run) outage(kind string, nodes []string, atLeast time.Duration, begin, end func(...string)) {
-	r.outageOf(Fault{Kind: kind, Nodes: nodes}, atLeast, begin, end)
+	r.outageOf(check.Fault{Kind: kind, Nodes: nodes}, atLeast, begin, end)
 }
 
-func (r *run) outageOf(planned Fault, atLeast time.Duration, begin, end func(...string)) {
-	r.inflict(planned, func(fault *Fault) {
+func (r *run) outageOf(planned check.Fault, atLeast time.Duration, begin, end func(...string)) {
+	r.inflict(planned, func(fault *check.Fault) {
 		begin(fault.Nodes...)
 		r.hold(fault, atLeast)
 		end(fault.Nodes...)
@@ -92,19 +93,19 @@ func (r *run) outageOf(planned Fault, atLeast time.Duration, begin, end func(...
 }
 
 // hold probes while the fault's nodes are out.
-func (r *run) hold(fault *Fault, atLeast time.Duration) {
-	fault.From = time.Since(r.epoch)
+func (r *run) hold(fault *check.Fault, atLeast time.Duration) {
+	fault.From = r.Now()
 	held := time.After(atLeast)
 	r.probe(*fault)
 	<-held
-	fault.Until = time.Since(r.epoch)
+	fault.Until = r.Now()
 }
 
 // storm kills, restarts, pauses and resumes nodes without waiting for the cluster to recover in between.
 // Most blows fall on the replicas of one group.
-func (r *run) storm(victim *recorder) {
+func (r *run) storm(victim *check.Recorder) {
 	targets := slices.Concat(victim.Replicas, r.shuffled(r.cluster.Names())[:2])
-	r.inflict(Fault{Kind: "storm", Nodes: slices.Compact(slices.Sorted(slices.Values(targets)))}, func(*Fault) {
+	r.inflict(check.Fault{Kind: "storm", Nodes: slices.Compact(slices.Sorted(slices.Values(targets)))}, func(*check.Fault) {
 		undo := map[string]func(...string){}
 		for range stormBlows {
 			node, kills := targets[r.random.IntN(len(targets))], r.random.IntN(3) > 0
@@ -128,15 +129,15 @@ func (r *run) storm(victim *recorder) {
 }
 
 // inflict records a fault, and requires that the cluster gets over it with no operator.
-func (r *run) inflict(planned Fault, do func(*Fault)) {
+func (r *run) inflict(planned check.Fault, do func(*check.Fault)) {
 	before, shards := r.leaders(), r.shards()
-	planned.Begun = time.Since(r.epoch)
+	planned.Begun = r.Now()
 	r.record.Faults = append(r.record.Faults, planned)
 	fault := &r.record.Faults[len(r.record.Faults)-1]
 	r.t.Logf("%s at %.1f s: %s %v", time.Now().Format("15:04:05.000"), fault.Begun.Seconds(), fault.Kind, fault.Nodes)
 	do(fault)
 	r.cluster.AwaitMap()
-	r.probe(Fault{})
+	r.probe(check.Fault{})
 	for i, leader := range r.leaders() {
 		if leader != before[i] && i < lasting {
 			fault.NewLeaders++
@@ -158,48 +159,42 @@ func (r *run) inflict(planned Fault, do func(*Fault)) {
 func (r *run) shards() map[harness.Shard]int64 {
 	all, peer := map[harness.Shard]int64{}, r.cluster.Peer()
 	for _, rec := range r.recorders[lasting:] {
-		maps.Copy(all, peer.Sizes(rec.namespaceID))
+		maps.Copy(all, peer.Sizes(rec.NamespaceID))
 	}
 	return all
 }
 
 // probe makes the calls whose outcome is promised while the fault lasts. Beyond three nodes, none is.
-func (r *run) probe(fault Fault) {
+func (r *run) probe(fault check.Fault) {
 	if len(fault.Nodes) > 3 {
 		return
 	}
-	hasty := libraryDoor{r.cluster.ClientWith(client.Config{Endpoints: r.cluster.Endpoints(r.cluster.Names(fault.Nodes...)...), RetryBudget: jobRetryBudget})}
-	r.eachNamespace(func(ctx context.Context, rec *recorder) {
-		ctx, cancel := context.WithTimeout(ctx, clientBound+time.Second)
+	hasty := check.ClientDoor{Client: r.cluster.ClientWith(client.Config{Endpoints: r.cluster.Endpoints(r.cluster.Names(fault.Nodes...)...), RetryBudget: check.JobRetryBudget})}
+	r.eachNamespace(func(ctx context.Context, rec *check.Recorder) {
+		ctx, cancel := context.WithTimeout(ctx, check.ClientBound+time.Second)
 		defer cancel()
 		// With no majority, the best place to get a wrong answer is a replica that is left.
-		left := slices.IndexFunc(r.direct, func(d rawDoor) bool {
-			return slices.Contains(rec.Replicas, d.name) && !slices.Contains(fault.Nodes, d.name)
-		})
-		doors, expect := []door{r.patient}, expectSuccess
-		if fault.silences(rec.Replicas) {
-			doors, expect = []door{hasty}, expectRefusal
+		left := slices.IndexFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.Nodes, node) })
+		doors, expect := []check.Door{r.patient}, check.ExpectSuccess
+		if fault.Silences(rec.Replicas) {
+			doors, expect = []check.Door{hasty}, check.ExpectRefusal
 			if left >= 0 {
-				doors = append(doors, r.direct[left])
+				doors = append(doors, r.Direct(rec.Replicas[left]))
 			}
-		} else if fault.withCrashed().takesMajority(rec.Replicas) {
+		} else if fault.WithCrashed().TakesMajority(rec.Replicas) {
 			// The voter that crashed waits for a wiped one, until an operator gives that up.
-			doors, expect = []door{hasty}, expectRefusal
+			doors, expect = []check.Door{hasty}, check.ExpectRefusal
 		}
 		var probes sync.WaitGroup
-		for _, d := range doors {
-			w := rec.declare(Write{Changes: []Change{{Path: "probe", Content: &Content{uint64(time.Since(r.epoch)), 100}}}})
-			probes.Go(func() { rec.send(ctx, d, rec.newRequest(w), Call{Kind: kindWrite, Expect: expect}) })
-			probes.Go(func() { rec.list(ctx, d, 0, Call{Expect: expect}) })
-		}
+		probes.Go(func() { rec.Probe(ctx, expect, doors...) })
 		// A replica that has crashed and still waits may not answer, not even for a snapshot.
-		reader, readable := door(r.patient), expectSuccess
-		if fault.holdsAll(rec.Replicas) || !slices.ContainsFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.withCrashed().Nodes, node) }) {
-			reader, readable = hasty, expectRefusal
+		reader, readable := check.Door(r.patient), check.ExpectSuccess
+		if fault.HoldsAll(rec.Replicas) || !slices.ContainsFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.WithCrashed().Nodes, node) }) {
+			reader, readable = hasty, check.ExpectRefusal
 		}
 		for path, striped := range map[string]bool{"d0/f0": rec.Protection == "erasure", "d0/f1": rec.Protection != "replicated"} {
 			if left >= 0 && (striped || len(fault.Nodes) < 3) {
-				probes.Go(func() { rec.read(ctx, reader, Call{Snapshot: firstSnapshot, Path: path, Expect: readable}) })
+				probes.Go(func() { rec.Read(ctx, reader, check.Call{Snapshot: check.FirstSnapshot, Path: path, Expect: readable}) })
 			}
 		}
 		probes.Wait()
@@ -213,19 +208,17 @@ func (r *run) leaders() (names []string) {
 	return names
 }
 
-func (r *run) leader(rec *recorder) (name string) {
+func (r *run) leader(rec *check.Recorder) (name string) {
 	harness.Eventually(r.t, "the leader of "+rec.Name, func() error {
-		ctx, cancel := context.WithTimeout(r.t.Context(), gatewayBound)
-		defer cancel()
-		namespace, err := rec.syncClock(ctx, r.direct[0])
-		name = namespace.Leader
+		seat, err := rec.Locate(r.t.Context(), r.cluster.Names()[0])
+		name = seat.Leader
 		return err
 	})
 	return name
 }
 
 // followers returns just enough of them to leave the leader without a majority.
-func (r *run) followers(rec *recorder) []string {
+func (r *run) followers(rec *check.Recorder) []string {
 	leader := r.leader(rec)
 	return slices.DeleteFunc(r.shuffled(rec.Replicas), func(node string) bool { return node == leader })[:len(rec.Replicas)/2+1]
 }
@@ -238,7 +231,7 @@ func (r *run) rootReplicas() []string {
 
 func (r *run) majority(nodes []string) []string { return r.shuffled(nodes)[:len(nodes)/2+1] }
 
-func (r *run) anyNamespace() *recorder { return r.recorders[r.random.IntN(lasting)] }
+func (r *run) anyNamespace() *check.Recorder { return r.recorders[r.random.IntN(lasting)] }
 
 func (r *run) shuffled(nodes []string) []string {
 	nodes = slices.Clone(nodes)

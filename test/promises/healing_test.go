@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/lab/check"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -69,35 +70,30 @@ func healThrough(t *testing.T, nodes int, prepare func(*harness.Cluster), faults
 		}
 	}
 	h.stopLoad()
-	t.Logf("at %.1f s: wait for re-coding, and for the garbage to go", time.Since(h.epoch).Seconds())
+	t.Logf("at %.1f s: wait for re-coding, and for the garbage to go", h.Now().Seconds())
 	h.awaitRecoding()
 	stopWatching()
 	h.awaitCollection()
-	t.Logf("at %.1f s: read back", time.Since(h.epoch).Seconds())
+	t.Logf("at %.1f s: read back", h.Now().Seconds())
 	h.readBack()
 	judge(t, h.record)
 }
 
-// healingShortfalls asks only for what the run's steps bring about for certain, or many times over.
-func healingShortfalls(record *Record, verdict Verdict) (lacks []string) {
-	for what, least := range map[string]int{
+// healingFloors asks only for what the run's steps bring about for certain, or many times over.
+func healingFloors() check.Floors {
+	return check.Floors{
 		"versions": 500, "fresh reads": 500, "conflicts": 20, "blocks of 3x": 100, "blocks of 6+3": 100, "probes for refusal": 8,
 		"faults healed": 5, "faults with repair": 3, "shards repaired": 100, "replicas promoted": 2, "digests agreed": 1,
 		"faults with re-coding": 3, "keepsakes seen re-coded": 1, "layouts": 100,
-		expiring + "versions": 100, expiring + "versions expired under load": 50, expiring + "namespaces at rest": 2,
-	} {
-		if verdict.Counts[what] < least {
-			lacks = append(lacks, fmt.Sprintf("%s: %d, but %d are needed", what, verdict.Counts[what], least))
-		}
+		check.Expiring + "versions": 100, check.Expiring + "versions expired under load": 50, check.Expiring + "namespaces at rest": 2,
 	}
-	return lacks
 }
 
 // harm records a fault, and then waits for the cluster to be whole again, with the load still on.
-func (h *healingRun) harm(planned Fault, do func(*Fault)) {
-	planned.Begun, planned.Replicas = time.Since(h.epoch), map[string][]string{}
+func (h *healingRun) harm(planned check.Fault, do func(*check.Fault)) {
+	planned.Begun, planned.Replicas = h.Now(), map[string][]string{}
 	if planned.Harm == nil {
-		planned.Harm = &Harm{}
+		planned.Harm = &check.Harm{}
 	}
 	for _, rec := range h.recorders {
 		planned.Replicas[rec.Name] = rec.Replicas
@@ -106,32 +102,31 @@ func (h *healingRun) harm(planned Fault, do func(*Fault)) {
 	fault := &h.record.Faults[len(h.record.Faults)-1]
 	h.t.Logf("%s at %.1f s: %s %v", time.Now().Format("15:04:05.000"), fault.Begun.Seconds(), fault.Kind, fault.Nodes)
 	do(fault)
-	fault.Harm.Ended = time.Since(h.epoch)
+	fault.Harm.Ended = h.Now()
 	for _, node := range fault.Harm.Gone {
 		h.vacancies = append(h.vacancies, h.record.Zones[node])
 	}
-	h.probe(Fault{})
+	h.probe(check.Fault{})
 	h.awaitWhole(fault)
 }
 
-// awaitWhole gives the cluster healBound from the fault's end.
-func (h *healingRun) awaitWhole(fault *Fault) {
+// awaitWhole gives the cluster HealBound from the fault's end.
+func (h *healingRun) awaitWhole(fault *check.Fault) {
 	for what := h.examine(fault.Harm); what != ""; what = h.examine(fault.Harm) {
-		if time.Since(h.epoch) > fault.Harm.Ended+healBound {
+		if h.Now() > fault.Harm.Ended+check.HealBound {
 			h.t.Errorf("%s did not heal: %s", fault.Kind, what)
 			return
 		}
 		time.Sleep(surveyPoll)
 	}
-	h.t.Logf("    whole again %.1f s after its end at %.1f s", (time.Since(h.epoch) - fault.Harm.Ended).Seconds(), fault.Harm.Ended.Seconds())
+	h.t.Logf("    whole again %.1f s after its end at %.1f s", (h.Now() - fault.Harm.Ended).Seconds(), fault.Harm.Ended.Seconds())
 }
 
 // addKeepsake writes one to every namespace, and returns its path and its content in each.
-func (h *healingRun) addKeepsake() (path string, content Content) {
-	path, content = fmt.Sprint("keep/", len(h.keepsakes)), Content{h.random.Uint64(), keepsakeBytes}
-	h.eachNamespace(func(ctx context.Context, rec *recorder) {
-		w := rec.declare(Write{Changes: []Change{{Path: path, Content: &content}}})
-		if call := rec.send(ctx, h.patient, rec.newRequest(w), Call{Kind: kindWrite, Expect: expectSuccess}); call.Code != codeOK {
+func (h *healingRun) addKeepsake() (path string, content check.Content) {
+	path, content = fmt.Sprint("keep/", len(h.keepsakes)), check.Content{Seed: h.random.Uint64(), Size: keepsakeBytes}
+	h.eachNamespace(func(ctx context.Context, rec *check.Recorder) {
+		if call := rec.Put(ctx, h.patient, path, content, check.ExpectSuccess); call.Code != check.CodeOK {
 			h.t.Errorf("write a keepsake to %s: %s", rec.Name, call.Message)
 		}
 	})
@@ -148,31 +143,31 @@ func (h *healingRun) seat(cut ...string) (root []string) {
 	defer asked.Close()
 	var groups map[string][]string
 	harness.Eventually(h.t, "the groups to stand still", func() error {
-		s := &Survey{}
-		err := h.countVoters(h.t.Context(), asked, s)
+		s := &check.Survey{}
+		_, err := h.CountVoters(h.t.Context(), asked, s)
 		if err == nil {
 			err = h.scrape(h.t.Context(), s)
 		}
 		before := fmt.Sprint(s.Groups)
 		if err == nil {
-			err = h.countVoters(h.t.Context(), asked, s)
+			_, err = h.CountVoters(h.t.Context(), asked, s)
 		}
-		if groups = s.Groups; err == nil && (h.record.shortGroup(groups, nil) != "" || s.sum(metricMoving) > 0 || before != fmt.Sprint(groups)) {
-			err = fmt.Errorf("%v are moving, of %v", s.sum(metricMoving), groups)
+		if groups = s.Groups; err == nil && (h.record.ShortGroup(groups, nil) != "" || s.Sum(check.MetricMoving) > 0 || before != fmt.Sprint(groups)) {
+			err = fmt.Errorf("%v are moving, of %v", s.Sum(check.MetricMoving), groups)
 		}
 		return err
 	})
 	for _, rec := range h.recorders {
 		rec.Replicas = groups[rec.Name]
 	}
-	return groups[rootName]
+	return groups[check.RootName]
 }
 
 // trio returns one of the namespaces that keep every version and have three replicas.
-func (h *healingRun) trio() *recorder { return h.recorders[h.random.IntN(3)] }
+func (h *healingRun) trio() *check.Recorder { return h.recorders[h.random.IntN(3)] }
 
 // leaderFirst returns a namespace's replicas, as seat has just found them, with its last known leader first.
-func (h *healingRun) leaderFirst(rec *recorder) []string {
+func (h *healingRun) leaderFirst(rec *check.Recorder) []string {
 	namespace, err := h.patient.GetNamespace(h.t.Context(), rec.Name)
 	h.must(err)
 	h.seat()
@@ -184,9 +179,9 @@ func (h *healingRun) leaderFirst(rec *recorder) []string {
 
 // awaitRecoding leaves the verdict to the check, which looks at what the namespaces say at rest.
 func (h *healingRun) awaitRecoding() {
-	h.eachNamespace(func(ctx context.Context, rec *recorder) {
-		for deadline := time.Now().Add(restBound); time.Now().Before(deadline); time.Sleep(restPoll) {
-			if show := rec.ask(ctx, h.patient, kindShow, Call{Expect: expectSuccess}); show.Code != codeOK || !rec.stillCopies(show.Usage) {
+	h.eachNamespace(func(ctx context.Context, rec *check.Recorder) {
+		for deadline := time.Now().Add(check.RestBound); time.Now().Before(deadline); time.Sleep(check.RestPoll) {
+			if show := rec.Show(ctx, h.patient, check.Call{Expect: check.ExpectSuccess}); show.Code != check.CodeOK || !rec.StillCopies(show.Usage) {
 				return
 			}
 		}

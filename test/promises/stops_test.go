@@ -2,7 +2,6 @@ package promises
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/lab/check"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -18,7 +18,7 @@ const stopTimers = healingTimers + " --replace-after 1h"
 
 // relapse is a group, and images that were taken of two of its voters at a clean stop.
 type relapse struct {
-	rec    *recorder
+	rec    *check.Recorder
 	voters []string
 	images []harness.Image
 }
@@ -49,36 +49,27 @@ func TestPromisesHoldWhileNodesStopCleanly(t *testing.T) {
 	}
 	newest, _ := h.addKeepsake()
 	h.stopLoad()
-	t.Logf("at %.1f s: wait for re-coding, and for the garbage to go", time.Since(h.epoch).Seconds())
+	t.Logf("at %.1f s: wait for re-coding, and for the garbage to go", h.Now().Seconds())
 	h.awaitRecoding()
 	stopWatching()
 	h.awaitCollection()
-	t.Logf("at %.1f s: read back", time.Since(h.epoch).Seconds())
+	t.Logf("at %.1f s: read back", h.Now().Seconds())
 	if h.readBack(); !t.Failed() {
 		h.stopAllAndGoBack(old, newest, jobs)
 	}
 	judge(t, h.record)
 }
 
-// stopShortfalls asks only for what the run's steps bring about for certain, or many times over.
-func stopShortfalls(verdict Verdict) (lacks []string) {
-	for what, least := range map[string]int{
-		"versions": 100, "fresh reads": 100, "faults": 5, "faults healed": 4, "waits named": 2, "probes for refusal": 24,
-	} {
-		if verdict.Counts[what] < least {
-			lacks = append(lacks, fmt.Sprintf("%s: %d, but %d are needed", what, verdict.Counts[what], least))
-		}
-	}
-	return lacks
+// stopFloors asks only for what the run's steps bring about for certain, or many times over.
+func stopFloors() check.Floors {
+	return check.Floors{"versions": 100, "fresh reads": 100, "faults": 5, "faults healed": 4, "waits named": 2, "probes for refusal": 24}
 }
 
 // syncClocks keeps the IDs of single attempts from drifting into the future, since logged time stands still while a group waits.
 func (h *healingRun) syncClocks() {
-	running := h.cluster.Running()
-	d := h.direct[slices.IndexFunc(h.direct, func(d rawDoor) bool { return d.name == running[0] })]
 	for _, rec := range h.recorders {
 		harness.Eventually(h.t, "the logged time of "+rec.Name, func() error {
-			_, err := rec.syncClock(h.t.Context(), d)
+			_, err := rec.Locate(h.t.Context(), h.cluster.Running()[0])
 			return err
 		})
 	}
@@ -88,7 +79,7 @@ func (h *healingRun) syncClocks() {
 func (h *healingRun) restartBesideAnAbsentVoter() {
 	nodes := h.shuffled(h.leaderFirst(h.trio()))
 	absent, restarted := nodes[0], nodes[1]
-	h.harm(Fault{Kind: "stop and start " + restarted + " beside a voter that is away", Nodes: nodes[:1]}, func(fault *Fault) {
+	h.harm(check.Fault{Kind: "stop and start " + restarted + " beside a voter that is away", Nodes: nodes[:1]}, func(fault *check.Fault) {
 		h.cluster.Kill(absent)
 		h.probe(*fault)
 		h.cluster.Stop(restarted)
@@ -108,7 +99,7 @@ func (h *healingRun) stopAll(meanwhile func(), away ...string) {
 
 func (h *healingRun) stopAllAndWipe() {
 	wiped := h.leaderFirst(h.trio())[:1]
-	h.harm(Fault{Kind: "stop all, and wipe a voter", Nodes: wiped, Harm: &Harm{Replaced: h.diskOf(wiped[0])}}, func(fault *Fault) {
+	h.harm(check.Fault{Kind: "stop all, and wipe a voter", Nodes: wiped, Harm: &check.Harm{Replaced: h.diskOf(wiped[0])}}, func(fault *check.Fault) {
 		h.stopAll(func() { h.cluster.Wipe(wiped...) })
 		h.hold(fault, 0)
 	})
@@ -116,8 +107,8 @@ func (h *healingRun) stopAllAndWipe() {
 
 func (h *healingRun) stopAllAndRemove() {
 	gone := h.shuffled(h.leaderFirst(h.trio()))[:1]
-	planned := Fault{Kind: "stop all, and remove a voter that stays away", Nodes: gone, Awaited: gone[0], AllStopped: true, Harm: &Harm{Gone: gone, Waits: true}}
-	h.harm(planned, func(fault *Fault) {
+	planned := check.Fault{Kind: "stop all, and remove a voter that stays away", Nodes: gone, Awaited: gone[0], AllStopped: true, Harm: &check.Harm{Gone: gone, Waits: true}}
+	h.harm(planned, func(fault *check.Fault) {
 		h.stopAll(func() { h.cluster.Wipe(gone...) }, gone...)
 		h.hold(fault, oldDiskOutage)
 		h.holdUntilNamed(fault, gone[0])
@@ -130,8 +121,8 @@ func (h *healingRun) stopAllAndReturnLate() relapse {
 	old := relapse{rec: h.trio()}
 	old.voters = h.shuffled(h.leaderFirst(old.rec))
 	late := old.voters[2]
-	planned := Fault{Kind: "stop all, and start a voter late", Nodes: []string{late}, Awaited: late, AllStopped: true, Harm: &Harm{Waits: true}}
-	h.harm(planned, func(fault *Fault) {
+	planned := check.Fault{Kind: "stop all, and start a voter late", Nodes: []string{late}, Awaited: late, AllStopped: true, Harm: &check.Harm{Waits: true}}
+	h.harm(planned, func(fault *check.Fault) {
 		h.stopAll(func() {
 			old.images = []harness.Image{h.cluster.TakeImage(old.voters[0]), h.cluster.TakeImage(old.voters[1])}
 		}, late)
@@ -152,7 +143,7 @@ func (h *healingRun) stopAllAndGoBack(old relapse, newest string, jobs int) {
 	h.seat()
 	cut := slices.DeleteFunc(slices.Clone(old.rec.Replicas), func(node string) bool { return node == holder || slices.Contains(restored, node) })
 	cut = append(cut, holder)
-	fault := Fault{Kind: "stop all, put two voters back to images, and cut off the last", Nodes: slices.Concat(restored, cut), Begun: time.Since(h.epoch)}
+	fault := check.Fault{Kind: "stop all, put two voters back to images, and cut off the last", Nodes: slices.Concat(restored, cut), Begun: h.Now()}
 	fault.Replicas, fault.Beyond = map[string][]string{}, true
 	for _, rec := range h.recorders {
 		fault.Replicas[rec.Name] = rec.Replicas
@@ -167,37 +158,32 @@ func (h *healingRun) stopAllAndGoBack(old relapse, newest string, jobs int) {
 			h.cutOff(node)
 		}
 		rejoin = h.cluster.Sever(h.t, restored, h.cluster.Names(restored...))
-		fault.From = time.Since(h.epoch)
+		fault.From = h.Now()
 	})
 	// The load falls on this group alone, since the heads have been read.
-	var load sync.WaitGroup
-	stop := make(chan struct{})
-	for i := range 4 * jobs {
-		j := h.newJob(old.rec, i)
-		load.Go(func() { j.run(h.t.Context(), stop) })
-	}
+	stop := old.rec.StartJobs(h.t.Context(), check.Jobs{Plain: 4 * jobs})
 	gateways := append(slices.Clone(old.voters), h.shuffled(slices.DeleteFunc(h.cluster.Running(), func(node string) bool { return slices.Contains(fault.Nodes, node) }))[0])
 	h.probeThrough(gateways, old.rec, newest)
 	rejoin()
 	h.probeThrough(gateways, old.rec, newest)
-	close(stop)
-	load.Wait()
-	fault.Until = time.Since(h.epoch)
+	stop()
+	fault.Until = h.Now()
 	h.record.Faults = append(h.record.Faults, fault)
 }
 
 // probeThrough requires each gateway to refuse a write and a listing. It also asks for a file that the images lack,
 // at the last version, which the one replica that has it may serve and no other may deny.
-func (h *healingRun) probeThrough(gateways []string, rec *recorder, newest string) {
-	ctx, cancel := context.WithTimeout(h.t.Context(), clientBound+time.Second)
+func (h *healingRun) probeThrough(gateways []string, rec *check.Recorder, newest string) {
+	ctx, cancel := context.WithTimeout(h.t.Context(), check.ClientBound+time.Second)
 	defer cancel()
 	var probes sync.WaitGroup
 	for _, endpoint := range h.cluster.Endpoints(gateways...) {
-		d := libraryDoor{h.cluster.ClientWith(client.Config{Endpoints: []string{endpoint}, RetryBudget: jobRetryBudget})}
-		w := rec.declare(Write{Changes: []Change{{Path: "probe", Content: &Content{h.random.Uint64(), 100}}}})
-		probes.Go(func() { rec.send(ctx, d, rec.newRequest(w), Call{Kind: kindWrite, Expect: expectRefusal}) })
-		probes.Go(func() { rec.list(ctx, d, 0, Call{Expect: expectRefusal}) })
-		probes.Go(func() { rec.stat(ctx, d, Call{Pin: rec.Head, Path: newest}) })
+		d := check.ClientDoor{Client: h.cluster.ClientWith(client.Config{Endpoints: []string{endpoint}, RetryBudget: check.JobRetryBudget})}
+		probes.Go(func() {
+			rec.Put(ctx, d, "probe", check.Content{Seed: h.random.Uint64(), Size: 100}, check.ExpectRefusal)
+		})
+		probes.Go(func() { rec.List(ctx, d, 0, check.Call{Expect: check.ExpectRefusal}) })
+		probes.Go(func() { rec.Stat(ctx, d, check.Call{Pin: rec.Head, Path: newest}) })
 	}
 	probes.Wait()
 }
