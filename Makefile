@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build test faults fuzz ordeal model seeds soak scale-bench lint proto demo clean
+.PHONY: build test faults fuzz simulate ordeal model seeds soak scale-bench lint proto demo clean
 .NOTPARALLEL:
 
 build:
@@ -68,6 +68,14 @@ MINUTES ?= 2.5
 faults: SEEDS = 50
 faults: build
 	CGO_ENABLED=0 bin/varve-lab faults --first $(FIRST) --seeds $(SEEDS) --minutes $(MINUTES) --at-once $(JOBS) $(FLAGS)
+
+# Whole clusters on simulated time, network and disks, one for each seed and JOBS at once. A failure prints the command that
+# replays it. REPLAYS runs each seed so often again and compares the traces. OVERLAY is a file as for `go build -overlay`.
+REPLAYS ?= 0
+simulate: SEEDS = 1000
+simulate: JOBS = $$(getconf _NPROCESSORS_ONLN)
+simulate:
+	go run ./cmd/varve-simulate -first $(FIRST) -seeds $(SEEDS) -jobs $(JOBS) -replays $(REPLAYS) -overlay '$(OVERLAY)' $(FLAGS)
 
 # The life cycle's models hold in every interleaving, and break without any one of their rules.
 model:

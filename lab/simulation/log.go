@@ -1,0 +1,55 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime/pprof"
+	"strings"
+	"time"
+
+	"github.com/tidewater-imaging/varve/lab/faults"
+)
+
+// newLog dates its lines in simulated seconds from now, whatever a node's wall clock says.
+func newLog(to io.Writer) *slog.Logger {
+	began := time.Now()
+	return slog.New(slog.NewTextHandler(to, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.String("t", fmt.Sprintf("%.5f", time.Since(began).Seconds()))
+		}
+		return a
+	}}))
+}
+
+func (s *site) nodeLog(node string) *slog.Logger {
+	return slog.New(panicWatch{s.log.With("at", node).Handler(), s, node})
+}
+
+// panicWatch notices the panics that a node recovers from. Any other ends the whole simulation.
+type panicWatch struct {
+	slog.Handler
+	site *site
+	node string
+}
+
+func (w panicWatch) Handle(ctx context.Context, record slog.Record) error {
+	if record.Level >= slog.LevelWarn {
+		text := record.Message
+		record.Attrs(func(a slog.Attr) bool { text += " " + a.String(); return true })
+		if strings.Contains(text, "panic: ") || strings.Contains(text, "panic serving") {
+			w.site.endings = append(w.site.endings, faults.Ending{Node: w.node, Panicked: true, Why: text})
+		}
+	}
+	return w.Handler.Handle(ctx, record)
+}
+
+func (w panicWatch) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return panicWatch{w.Handler.WithAttrs(attrs), w.site, w.node}
+}
+
+// labelled names the node in dumps of its goroutines.
+func labelled(ctx context.Context, node string, run func()) {
+	pprof.Do(ctx, pprof.Labels("node", node), func(context.Context) { run() })
+}

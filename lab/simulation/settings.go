@@ -1,0 +1,39 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/node"
+)
+
+// settings are what a seed chooses before anything runs.
+type settings struct {
+	Nodes, Zones int
+	// Link is a message's time one way, and Sync a disk's for a sync.
+	Link, Sync  latency
+	BufferBytes int
+	YieldOneIn  int
+	Node        node.Config
+}
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// drawSettings keeps clusters small and times short, since a seed's cost is about its nodes times its seconds.
+func drawSettings(seed uint64) settings {
+	const ms, second = time.Millisecond, time.Second
+	r := rand.New(rand.NewPCG(seed, 0x5e771265))
+	s := settings{
+		Nodes: oneOf(r, 5, 5, 6, 6, 7), Link: latency(oneOf(r, ms/10, ms/2, 3*ms)), Sync: latency(oneOf(r, ms/3, 2*ms, 8*ms)),
+		BufferBytes: oneOf(r, 16<<10, 256<<10, 4<<20), YieldOneIn: oneOf(r, 0, 4, 16, 64),
+		Node: node.Config{
+			Tick: oneOf(r, 50*ms, 100*ms), DownAfter: oneOf(r, 2*second, 3*second), LeaseLife: oneOf(r, 2*second, 4*second),
+			RepairAfter: oneOf(r, second, 3*second, 6*second), ReplaceAfter: oneOf(r, 2*second, 4*second, 8*second),
+			HungAfter: oneOf(r, 4*second, 6*second), TrashFor: oneOf(r, 50*ms, 50*ms, second, 3*second),
+			RecodeAfter: oneOf(r, second/2, 2*second, 5*second), ScrubEvery: oneOf(r, 8*second, 20*second),
+			CompareEvery: oneOf(r, 5*second, 20*second), MaxLogBytes: oneOf[int64](r, 256<<10, 256<<10, 1<<20, 8<<20),
+		},
+	}
+	s.Zones = oneOf(r, 1, 3, s.Nodes)
+	return s
+}
