@@ -265,3 +265,23 @@ func TestAStoreClosesWhileItsIndexWaitsForRoom(t *testing.T) {
 	fs.before(nil)
 	must(t, r.restart().read(0, small))
 }
+
+func TestAStartThatCannotWriteItsIndexFailsAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, o := range []op{{"create", "MANIFEST"}, {"write", "MANIFEST"}, {"sync", "MANIFEST"}, {"create", "marker.manifest"}} {
+		for _, cause := range []syscall.Errno{syscall.ENOSPC, syscall.EIO} {
+			fs := newFaultFS()
+			r := newRig(t, fs)
+			must(t, errors.Join(r.put(0, small), r.store.Close()))
+			fs.before(failing(o.verb, o.path, cause))
+			var failure atomic.Pointer[error]
+			go func() { _, err := Open(r.config); failure.Store(&err) }()
+			eventually(t, "the start ends", func() bool { return failure.Load() != nil })
+			if err := *failure.Load(); err == nil || !strings.Contains(err.Error(), cause.Error()) {
+				t.Fatalf("a start with %v at %v gave %v", cause, o, err)
+			}
+			fs.before(nil)
+			must(t, openRig(t, r.config).read(0, small))
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -135,10 +136,12 @@ func tryIndex(d *disk) (*index, error) {
 	x.editedRows.Store(shrinkAfterRows) // nobody knows what the last run left
 	db, err := pebble.Open(d.path(indexDir), x.options())
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(d.failure(), err)
 	}
 	x.db = db
-	x.fs.patient.Store(true)
+	if x.fs.patient.Store(true); d.failure() != nil {
+		return nil, errors.Join(d.failure(), x.close())
+	}
 	f := x.finder()
 	checkpoint, _, err := f.row([]byte(checkpointKey))
 	f.close()

@@ -61,7 +61,14 @@ func (x *indexFS) wait(until <-chan time.Time) bool {
 	return false
 }
 
+// abandoned says that the disk has failed while Pebble opens. Pebble would try for ever to write its first manifest,
+// so from then on its files go nowhere and its syncs succeed. Nothing is removed, and tryIndex reports the failure.
+func (x *indexFS) abandoned() bool { return !x.patient.Load() && x.disk.failure() != nil }
+
 func (x *indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if x.abandoned() {
+		return vfs.NewMem().Create(x.PathBase(name), category)
+	}
 	var file vfs.File
 	err := x.write(func() (err error) {
 		file, err = x.FS.Create(name, category)
@@ -102,11 +109,22 @@ func (f indexFile) Write(p []byte) (written int, err error) {
 		written += n
 		return err
 	})
+	if err != nil && !f.fs.patient.Load() {
+		f.fs.disk.fail(err)
+		return len(p), nil // Pebble cannot flush again once it has seen a write of its manifest fail.
+	}
 	return written, err
 }
 
-func (f indexFile) Sync() error     { return f.fs.disk.sync(f.File.Sync) }
-func (f indexFile) SyncData() error { return f.fs.disk.sync(f.File.SyncData) }
+func (f indexFile) Sync() error     { return f.sync(f.File.Sync) }
+func (f indexFile) SyncData() error { return f.sync(f.File.SyncData) }
+
+func (f indexFile) sync(sync func() error) error {
+	if err := f.fs.disk.sync(sync); !f.fs.abandoned() {
+		return err
+	}
+	return nil
+}
 
 func (f indexFile) SyncTo(length int64) (bool, error) {
 	return false, f.fs.disk.writeBack(f.File, int(length))

@@ -74,7 +74,10 @@ func Open(o Options) (*DB, error) {
 	err := o.FS.RemoveAll(db.importDir())
 	if err == nil {
 		db.pebble, err = pebble.Open(o.Dir, db.options)
-		err = Blame(err)
+		// What Pebble makes of files that went nowhere says nothing of those on the disk.
+		if err != nil {
+			err = cmp.Or(db.disk.failure(), Blame(err))
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open tables in %s: %w", o.Dir, err)

@@ -125,9 +125,10 @@ func (d *disk) attempt(name string, step func() error) error {
 // Create implements vfs.FS.
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushCategory {
-		if d.awaitCompactions(); d.draining() {
-			return d.spill.Create(d.PathBase(name), category)
-		}
+		d.awaitCompactions()
+	}
+	if d.draining() && (category == flushCategory || !d.opened.Load()) {
+		return d.spill.Create(d.PathBase(name), category)
 	}
 	f := &file{disk: d, name: name}
 	err := d.attempt(name, func() (err error) {

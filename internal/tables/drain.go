@@ -23,8 +23,8 @@ var errClosedFull = errors.New("they are being closed on a full disk")
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// draining is false while Pebble opens, since a start should fail and not pretend.
-func (d *disk) draining() bool { return d.opened.Load() && d.failure() != nil }
+// draining holds while Pebble opens too, since that waits for a flush. Open then reports the failure.
+func (d *disk) draining() bool { return d.failure() != nil }
 
 // awaitCompactions stands in for Pebble's own limit on level 0. Only a compaction ends a wait for that, and one
 // that has met damage never succeeds.
@@ -39,9 +39,6 @@ func (f *file) settle(verb string, step func() error) error {
 	d := f.disk
 	if !d.draining() {
 		if err := step(); err != nil {
-			if !d.opened.Load() {
-				return err
-			}
 			d.fail(fmt.Errorf("%s %s: %w", verb, f.name, err))
 		}
 	}
