@@ -1,11 +1,20 @@
 package faults
 
+import "slices"
+
 // entry is a fault that a schedule can draw.
 type entry struct {
 	name, family string
 	// weight is its share within its family.
 	weight int
 	play   func(*scene)
+}
+
+// probes says whether the scene, when it is alone, checks that namespaces carry on or refuse.
+func (e entry) probes() bool {
+	return slices.Contains([]string{
+		"restart-one", "restart-majority", "power-one", "power-majority", "pause", "pause-followers", "isolate", "partition", "forgetful-voter",
+	}, e.name)
 }
 
 // catalogue lists every fault that the site can do. A seed leans on a few of the families.
@@ -58,7 +67,7 @@ func catalogue(traits Traits) []entry {
 		{"destroy-several", "members", 1, destroySeveral},
 	}
 	if traits.ShiftClock {
-		entries = append(entries, entry{"clock-jump", "clocks", 1, jumpClocks})
+		entries = append(entries, entry{"clock-jump", "clocks", 4, jumpClocks})
 	}
 	if traits.PowerOff {
 		entries = append(entries,

@@ -30,7 +30,7 @@ func (s *scene) holdCarryingOn(length time.Duration, out ...string) {
 // holdRefusing waits while some gateways cannot count on the nodes that are out. If those are most of the group, they must refuse.
 func (s *scene) holdRefusing(length time.Duration, out, through []string) {
 	until, left := time.Now().Add(length), without(s.voters, out...)
-	if s.alone && s.group != root && 2*len(left) < len(s.voters) && s.oneIn(2) && s.keptItsVoters() {
+	if s.alone && s.group != root && 2*len(left) < len(s.voters) && !s.oneIn(4) && s.keptItsVoters() {
 		// A gateway with a replica of its own is the likeliest to answer.
 		through = append(without(through, without(through, left...)...), s.shuffled(without(through, left...))...)
 		through = through[:min(len(through), 2)]

@@ -98,7 +98,7 @@ func (n *nemesis) play(p *plan, config Config) {
 		n.heal()
 	}
 	if config.MustRepair && n.result.Wipes == 0 && n.ctx.Err() == nil {
-		p.deck, p.counts = []entry{{name: "empty-disk", play: returnEmpty}}, []int{1}
+		p.deck, p.solos, p.counts = []entry{{name: "empty-disk", play: returnEmpty}}, nil, []int{1}
 		n.round(p, true)
 		n.heal()
 	}
@@ -108,9 +108,13 @@ func (n *nemesis) play(p *plan, config Config) {
 func (n *nemesis) round(p *plan, whole bool) {
 	groups := n.allGroups()
 	focus, count := pick(p.dice, groups...), pick(p.dice, p.counts...)
+	deck := p.deck
+	if whole && len(p.solos) > 0 && p.oneIn(3) {
+		focus, count, deck = pick(p.dice, n.watch.Namespaces()...), 1, p.solos
+	}
 	var scenes sync.WaitGroup
 	for i := range count {
-		e := p.draw()
+		e := pick(p.dice, deck...)
 		s := &scene{nemesis: n, dice: p.fork(), name: e.name, group: focus, alone: whole && count == 1, hasty: p.oneIn(p.hasteOneIn)}
 		if i > 0 && p.oneIn(3) {
 			s.group = pick(p.dice, groups...)
@@ -165,6 +169,8 @@ type plan struct {
 	dice
 	// deck has each entry as often as it is to be drawn.
 	deck []entry
+	// solos are played alone now and then, whatever the leanings, so that every run has probes.
+	solos []entry
 	// counts are the sizes of a round to draw from, and hasteOneIn how rare a hasty scene is.
 	counts     []int
 	hasteOneIn int
@@ -180,7 +186,8 @@ func newPlan(traits Traits, config Config) (*plan, error) {
 			return nil, fmt.Errorf("this site has no fault or family named %q", name)
 		}
 	}
-	leaning := map[string]int{pick(p.dice, entries...).family: 12, pick(p.dice, entries...).family: 6}
+	families := slices.CompactFunc(slices.Clone(entries), func(a, b entry) bool { return a.family == b.family })
+	leaning := map[string]int{pick(p.dice, entries...).family: 8, pick(p.dice, families...).family: 12}
 	for _, e := range entries {
 		if _, drawn := leaning[e.family]; !drawn {
 			leaning[e.family] = pick(p.dice, 0, 1, 1, 2)
@@ -192,11 +199,12 @@ func newPlan(traits Traits, config Config) (*plan, error) {
 			}
 		}
 		p.deck = append(p.deck, slices.Repeat([]entry{e}, share)...)
+		if e.probes() && (share > 0 || len(config.Only) == 0) {
+			p.solos = append(p.solos, e)
+		}
 	}
 	if len(p.deck) == 0 {
 		return nil, errors.New("there is no fault to draw")
 	}
 	return p, nil
 }
-
-func (p *plan) draw() entry { return pick(p.dice, p.deck...) }

@@ -1,0 +1,69 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+)
+
+func draws(t *testing.T, traits Traits, config Config, count int) (entries []entry) {
+	t.Helper()
+	p, err := newPlan(traits, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range count {
+		entries = append(entries, pick(p.dice, p.deck...))
+	}
+	return entries
+}
+
+func TestASeedFixesItsDraws(t *testing.T) {
+	same := func(a, b uint64) bool {
+		return slices.EqualFunc(draws(t, Traits{}, Config{Seed: a}, 50), draws(t, Traits{}, Config{Seed: b}, 50), func(x, y entry) bool { return x.name == y.name })
+	}
+	if !same(1, 1) || same(1, 2) {
+		t.Fatal("the draws do not follow the seed")
+	}
+}
+
+func TestFiftySeedsDrawEveryFaultAndEachFamilyLeadsInSome(t *testing.T) {
+	traits, drawn, led := Traits{PowerOff: true, ShiftClock: true}, map[string]bool{}, map[string]bool{}
+	for seed := range uint64(50) {
+		families := map[string]int{}
+		for _, e := range draws(t, traits, Config{Seed: seed + 1}, 40) {
+			drawn[e.name], families[e.family] = true, families[e.family]+1
+			led[e.family] = led[e.family] || families[e.family] >= 8
+		}
+	}
+	for _, e := range catalogue(traits) {
+		if !drawn[e.name] || !led[e.family] {
+			t.Errorf("%s is drawn: %v; its family has a fifth of some seed's draws: %v", e.name, drawn[e.name], led[e.family])
+		}
+	}
+}
+
+func TestWhatASiteCannotDoIsNeitherDrawnNorAccepted(t *testing.T) {
+	for seed := range uint64(50) {
+		if slices.ContainsFunc(draws(t, Traits{}, Config{Seed: seed}, 40), func(e entry) bool { return e.family == "power" || e.family == "clocks" }) {
+			t.Fatalf("seed %d draws it", seed)
+		}
+	}
+	if _, err := newPlan(Traits{}, Config{Only: []string{"rot", "power"}}); err == nil {
+		t.Fatal("it can be asked for")
+	}
+}
+
+func TestLossesStayWithinOneNodesReplicasAndThePacksSpareShards(t *testing.T) {
+	n := &nemesis{spare: 2}
+	for _, name := range []string{"a", "b", "c"} {
+		n.members = append(n.members, &member{Node: Node{Name: name}})
+	}
+	for i, loss := range []struct {
+		node           string
+		replicas, want bool
+	}{{"a", true, true}, {"a", true, true}, {"b", true, false}, {"b", false, true}, {"c", false, false}, {"b", true, false}} {
+		if n.allow(loss.node, loss.replicas) != loss.want {
+			t.Fatalf("loss %d: %+v", i, loss)
+		}
+	}
+}
