@@ -28,6 +28,13 @@ type pass struct {
 	chores map[string][]byte
 }
 
+// Recount is the part of an audit that needs no disks. It returns the faults in words.
+func Recount(ctx context.Context, rows *tables.Reader) []string {
+	r := newReport()
+	recount(ctx, rows, r)
+	return r.Faults
+}
+
 // recount checks that the rows agree with each other.
 func recount(ctx context.Context, rows *tables.Reader, r report) {
 	header, l := &pb.Header{}, newLedger()

@@ -1,0 +1,207 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/block"
+	"github.com/tidewater-imaging/varve/internal/cluster"
+	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/membership"
+	"github.com/tidewater-imaging/varve/internal/meta"
+	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/repairpb"
+	"github.com/tidewater-imaging/varve/proto/storepb"
+	"github.com/tidewater-imaging/varve/proto/upkeeppb"
+	"github.com/tidewater-imaging/varve/proto/witnesspb"
+)
+
+func crc32c(sum uint32, data []byte) uint32 {
+	return crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), data)
+}
+
+// record is how a greeting and a small file are framed.
+func record(encoded []byte) []byte {
+	framed := append([]byte{1}, encoded...)
+	return binary.BigEndian.AppendUint32(framed, crc32c(0, framed))
+}
+
+// reach says what a request may do to a node, however it has been edited.
+type reach int
+
+const (
+	reads   reach = iota // nothing
+	writes               // it adds to what the node has, and takes nothing away
+	governs              // peers are trusted with it: it may stop a replica, erase a shard or change the map
+)
+
+// peerRequest is a sound request of one kind. A stream has a body, and one with a path goes by plain HTTP.
+type peerRequest struct {
+	kind    transport.Kind
+	reach   reach
+	message fuzztest.Message
+	body    []byte
+	path    string
+}
+
+// stranger is a peer that has learnt enough of a yard to make requests that mean something.
+type stranger struct {
+	net   *transport.Net
+	m     *cluster.Map
+	ns    *clusterpb.Namespace
+	place *blockpb.Place
+}
+
+func (y *yard) stranger(t *testing.T) *stranger {
+	s := &stranger{net: transport.New(transport.Config{
+		ClusterID: y.id, Self: transport.Peer{Node: 2, Incarnation: 1}, Dial: y.dial, Address: func(uint32) (string, bool) { return "n1:1", true },
+	})}
+	t.Cleanup(s.net.Close)
+	maps := cluster.NewCache()
+	maps.Merge(membership.NewGreeter(y.dial).GreetAll(t.Context(), []string{"n1:1"}, &membershippb.Greeting{ClusterId: y.id})[0].GetDelta())
+	s.m, s.ns = maps.Map(), maps.Map().Namespace("tiles")
+	answer, _, err := meta.NewClient(s.net, maps).Query(t.Context(), s.ns, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "a", Length: 1}}})
+	check(t, err)
+	s.place = answer.Located.Places[0]
+	return s
+}
+
+func (s *stranger) storeRequests() []peerRequest {
+	const kind = transport.KindStore
+	pack, id := s.place.Pack.CloneVT(), &blockpb.PackId{Lease: s.place.Pack.Id.Lease, Writer: 9}
+	pack.Blocks = []*blockpb.Block{s.place.Block}
+	name, fresh := block.NameOf(s.ns.Id, pack, pack.Shards[0]).Append(nil), block.NameShard(s.ns.Id, id, 0).Append(nil)
+	data := []byte("a shard")
+	sums, get := binary.LittleEndian.AppendUint32(nil, crc32c(crc32c(0, fresh), data)), &storepb.Get{Format: 1, Name: name, Offset: 5, Length: 100}
+	job := &repairpb.Job{Pack: pack, Places: []uint32{0}, Shards: []*blockpb.Shard{{Node: 1, Incarnation: 1, Graft: id}}}
+	load := &upkeeppb.Move_Load{Id: id, Scheme: pack.Scheme, Places: []*blockpb.Place{s.place, s.place.CloneVT()}}
+	return []peerRequest{
+		{kind: kind, reach: writes, message: &storepb.Put{Format: 1, Name: fresh, Size: 7, Sums: sums, Data: data}},
+		{kind: kind + 1, message: get},
+		{kind: kind + 2, reach: writes, message: &storepb.Put{Format: 1, Name: fresh, Size: 7}, body: slices.Concat(sums, data)},
+		{kind: kind + 3, message: get, body: []byte{}},
+		{kind: kind + 4, message: &storepb.List{Format: 1, Name: name, Limit: 5}},
+		{kind: kind + 5, message: &storepb.GetMany{Format: 1, Gets: []*storepb.Get{get, get}}},
+		{kind: kind + 8, message: &storepb.Lacks{Format: 1, Names: slices.Concat(name, fresh)}},
+		{kind: transport.KindUpkeep, reach: governs, message: &upkeeppb.EraseOrder{Format: 1, Names: fresh}},
+		{kind: transport.KindUpkeep + 1, reach: writes, message: &upkeeppb.Move{Format: 1, Namespace: s.ns.Id, Loads: []*upkeeppb.Move_Load{load}}},
+		{kind: transport.KindRepair, reach: writes, message: &repairpb.Batch{Format: 1, Namespace: s.ns.Id, Jobs: []*repairpb.Job{job}}},
+	}
+}
+
+func (s *stranger) requests() []peerRequest {
+	group, replica, from := s.ns.Id, s.ns.Replicas[0], uint64(2<<40|1<<24|1)
+	heartbeat := &consensuspb.Message{Group: group, From: from, To: replica, Type: 8, Term: 1, Probe: &consensuspb.Probe{Nonce: 1}}
+	snapshot := &consensuspb.SnapshotHeader{Format: 1, Group: group, From: from, Applied: &consensuspb.Applied{Replica: replica, Index: 1}}
+	delta, doubt := s.m.Since(0).CloneVT(), &membershippb.Doubt{Node: 1, Incarnation: 1}
+	delta.Epoch++
+	newcomer := &clusterpb.Node{Name: "n2", Zone: "z", Address: "n2:1", DiskId: "d", Store: true}
+	advance, describe := &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}}
+	return append(s.storeRequests(), []peerRequest{
+		{kind: transport.KindConsensus, reach: governs, message: &consensuspb.Batch{Format: 1, Messages: []*consensuspb.Message{heartbeat}}},
+		{kind: transport.KindConsensus + 1, reach: governs, message: snapshot, body: []byte{}},
+		{kind: transport.KindConsensus + 8, message: &consensuspb.DigestQuery{Format: 1, Group: group, Replica: replica, Index: 2}},
+		{kind: transport.KindMeta, reach: governs, message: &metapb.Request{Group: group, Body: fuzztest.Encode(advance)}},
+		{kind: transport.KindMeta + 1, message: &metapb.Request{Group: group, Body: fuzztest.Encode(describe)}},
+		{kind: transport.KindMeta + 1, message: &metapb.Request{Group: cluster.RootGroup, Body: fuzztest.Encode(&metapb.MapQuery{Since: 1})}},
+		{kind: transport.KindMeta + 8, message: &metapb.Request{}},
+		{kind: transport.KindMembership, reach: governs, message: &membershippb.Ping{Epoch: delta.Epoch, Delta: delta}},
+		{kind: transport.KindMembership + 1, message: &membershippb.Ping{Epoch: 1}},
+		{kind: transport.KindMembership + 2, reach: writes, message: doubt},
+		{kind: transport.KindMembership + 3, message: doubt},
+		{kind: transport.KindAudit, message: &metapb.Request{Group: group}, body: []byte{}},
+		{kind: transport.KindWitness, reach: writes, message: &witnesspb.Visit{Mark: &witnesspb.Mark{Run: 5, Count: 1}, Run: 5, Record: true}},
+		{kind: transport.KindWitness + 1, reach: governs, message: &witnesspb.Word{Peer: &witnesspb.Peer{Node: 1}}},
+		{kind: transport.KindWitness + 2, message: &witnesspb.Word{}},
+		{kind: transport.KindFleet, message: &metapb.Request{}},
+		{path: membership.GreetPath, reach: governs, message: &membershippb.Greeting{ClusterId: s.m.ClusterID(), Caller: &membershippb.Whereabouts{Node: 2}}},
+		{path: membership.JoinPath, reach: governs, message: &membershippb.Application{ClusterId: s.m.ClusterID(), Join: &clusterpb.Join{Node: newcomer}}},
+	}...)
+}
+
+const peerRequests = 28
+
+func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
+	to := transport.Peer{Node: 1}
+	if r.body == nil {
+		_, err := s.net.Call(ctx, to, transport.Calls, r.kind, transport.Raw(encoded))
+		return err
+	}
+	stream, err := s.net.Stream(ctx, to, r.kind, transport.Raw(encoded), bytes.NewReader(r.body))
+	if err == nil {
+		_, err = io.Copy(io.Discard, stream)
+		err = errors.Join(err, stream.Close())
+	}
+	return err
+}
+
+func TestEveryKindOfPeerRequestIsFuzzed(t *testing.T) {
+	y := &yard{}
+	defer y.close()
+	s := y.build(t, client.Stripe{}, "n1").stranger(t)
+	requests := s.requests()
+	if len(requests) != peerRequests {
+		t.Fatalf("there are %d requests", len(requests))
+	}
+	for kind := range 256 {
+		for _, body := range [][]byte{nil, {}} {
+			served := !errors.Is(s.ask(t.Context(), peerRequest{kind: transport.Kind(kind), body: body}, []byte{0xff}), transport.ErrNotSent)
+			fuzzed := slices.ContainsFunc(requests, func(r peerRequest) bool { return r.path == "" && int(r.kind) == kind && r.body == nil == (body == nil) })
+			if served != fuzzed {
+				t.Errorf("kind %d, as a stream %v: served is %v, and fuzzed is %v", kind, body != nil, served, fuzzed)
+			}
+		}
+	}
+}
+
+// FuzzPeerRequests gives every handler of a whole node edited requests. Each must be answered, and no read may then give
+// a wrong byte. Unless peers are trusted with that kind, reads must still work.
+func FuzzPeerRequests(f *testing.F) {
+	for which := range uint8(peerRequests) {
+		f.Add(which, []byte{}, []byte{})
+		f.Add(which, []byte{which, 6, 3}, []byte{})
+	}
+	lend := fuzzYard(f)
+	f.Fuzz(func(t *testing.T, which uint8, edits, suffix []byte) {
+		lend(t, func(y *yard) bool {
+			s := y.stranger(t)
+			r := s.requests()[which%peerRequests]
+			message := fuzztest.Edited(fuzztest.NewScript(edits, 18), r.message)
+			t.Log(r.kind, r.path, message)
+			encoded, err := append(fuzztest.Encode(message), suffix...), error(nil)
+			if r.path != "" {
+				post, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+y.ports["n1:1"]+r.path, bytes.NewReader(record(encoded)))
+				response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(post)
+				y.checkCalm(t)
+				check(t, errors.Join(err, response.Body.Close()))
+			} else if err = s.ask(t.Context(), r, encoded); err != nil && (errs.Code(err) == "" || len(edits)+len(suffix) == 0 && r.reach != governs) {
+				y.checkCalm(t)
+				t.Fatalf("the answer is %v", err)
+			}
+			if r.reach != governs {
+				check(t, y.read(t.Context(), t, ""))
+			} else {
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				_ = y.read(ctx, t, "s")
+			}
+			return r.reach == reads || errs.Is(err, errs.Invalid)
+		})
+	})
+}
