@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -19,18 +20,26 @@ type group struct {
 	state        *State
 	stateSegment uint64 // holds the newest whole state; 0 until one has been read
 
-	// slots[i] is entry first+i. While the log is replayed there may be holes, since entries that were
-	// carried out of a removed segment come after their successors.
+	// slots[i] is entry first+i. While the log is replayed some entries may be strays, which are not next to those,
+	// since entries that were carried out of a removed segment come after their successors.
 	first uint64
 	slots []slot
 
 	cache []*raftpb.Entry // the newest entries, up to the last
+
+	strays    []stray
+	lastStray uint64 // none has a higher index
+}
+
+type stray struct {
+	index uint64
+	slot
 }
 
 // slot says where an entry's payload lies.
 type slot struct {
 	term    uint64
-	segment uint64 // 0 in a hole
+	segment uint64
 	offset  uint32
 	bytes   uint32
 	crc     uint32 // lets the entry be checked without its frame
@@ -42,25 +51,46 @@ func (g *group) set(index uint64, s slot) {
 	if len(g.slots) == 0 {
 		g.first = index
 	}
-	if index < g.first {
-		g.slots = slices.Insert(g.slots, 0, make([]slot, g.first-index)...)
-		g.first = index
+	switch at := index - g.first; {
+	case index < g.first || at > uint64(len(g.slots)):
+		g.strays, g.lastStray = append(g.strays, stray{index, s}), max(g.lastStray, index)
+	case at == uint64(len(g.slots)):
+		g.slots = append(g.slots, s)
+	default:
+		g.slots[at] = s
 	}
-	for index-g.first >= uint64(len(g.slots)) {
-		g.slots = append(g.slots, slot{})
-	}
-	g.slots[index-g.first] = s
 }
 
 func (g *group) dropFrom(index uint64) {
 	g.slots = g.slots[:min(max(index, g.first)-g.first, uint64(len(g.slots)))]
+	if index <= g.lastStray {
+		g.strays, g.lastStray = slices.DeleteFunc(g.strays, func(s stray) bool { return s.index >= index }), max(index, 1)-1
+	}
 }
 
 func (g *group) dropThrough(index uint64) {
+	g.strays = slices.DeleteFunc(g.strays, func(s stray) bool { return s.index <= index })
 	if index >= g.first {
 		// The copy lets go of the memory of those dropped.
 		g.slots = append([]slot(nil), g.slots[min(index+1-g.first, uint64(len(g.slots))):]...)
 		g.first = index + 1
+	}
+}
+
+// gather ends the replay, by giving the strays their slots. Of two records of one entry, the later counts, and one that
+// has a slot is the latest. Its memory follows the number of entries, and not what their indexes claim.
+func (g *group) gather() {
+	if len(g.strays) == 0 {
+		return
+	}
+	all := g.strays
+	for i, s := range g.slots {
+		all = append(all, stray{g.first + uint64(i), s})
+	}
+	slices.SortStableFunc(all, func(a, b stray) int { return cmp.Compare(a.index, b.index) })
+	g.slots, g.strays, g.lastStray = nil, nil, 0
+	for _, s := range all {
+		g.set(s.index, s.slot)
 	}
 }
 
@@ -70,7 +100,7 @@ func (g *group) check() error {
 	case g.stateSegment == 0:
 		return fmt.Errorf("%w: it has no state", ErrDamaged)
 	case len(g.slots) > 0 && g.first != g.state.BaseIndex+1,
-		slices.ContainsFunc(g.slots, func(s slot) bool { return s.segment == 0 }),
+		len(g.strays) > 0,
 		g.state.Commit > g.last():
 		return fmt.Errorf("%w: entries are missing", ErrDamaged)
 	}
@@ -119,7 +149,7 @@ func (l *Log) indexRecord(g *group, kind recordKind, payload []byte, at slot) er
 			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		if kind == recordReset {
-			g.slots = nil
+			g.slots, g.strays = nil, nil
 			l.uncache(g, len(g.cache))
 		}
 		g.dropThrough(g.state.BaseIndex)

@@ -58,6 +58,7 @@ func (l *Log) recover() error {
 		return fmt.Errorf("%w: it ends at %v, and had reached %v", ErrDamaged, end, l.config.Reached)
 	}
 	for id, g := range l.groups {
+		g.gather()
 		if err := g.check(); err != nil {
 			return fmt.Errorf("group %x: %w", id, err)
 		}
