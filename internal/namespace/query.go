@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -36,7 +38,15 @@ type query struct {
 
 // Answer answers a query from one view of the rows, at a logged time that may be later than theirs.
 // Believe it only if rows.Err is nil afterwards.
-func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) *pb.Answer {
+func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.Answer) {
+	// Rows that have gone wrong under a good checksum can break any assumption. That must fail this read, as it would
+	// stop only this replica in Apply, and not end a node that has other groups and shards.
+	defer func() {
+		if p := recover(); p != nil {
+			rows.Fail(fmt.Errorf("panic: %v\n%s", p, debug.Stack()))
+			answer = &pb.Answer{Error: errs.New(errs.Unavailable, "a replica's rows make no sense")}
+		}
+	}()
 	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}}
 	q.loggedMs = max(loggedMs, q.header.LoggedMs)
 	if err := q.run(asked); err != nil {

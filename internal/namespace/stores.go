@@ -97,7 +97,8 @@ func sameMachine(a, b *pb.Store) bool {
 
 func (s step) tellStores(tell *pb.TellStores) *pb.Result {
 	for _, store := range tell.GetStores() {
-		if old := s.stores.byNode[store.Node]; old == nil || old.Epoch < store.Epoch {
+		// No map has an incarnation 0, or one that goes back, which would make lost shards count again.
+		if old := s.stores.byNode[store.Node]; (old == nil || old.Epoch < store.Epoch) && store.Incarnation >= max(1, old.GetIncarnation()) {
 			s.learn(old, store)
 		}
 	}
