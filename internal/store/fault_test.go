@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -284,4 +285,31 @@ func TestAStartThatCannotWriteItsIndexFailsAndLosesNothing(t *testing.T) {
 			must(t, openRig(t, r.config).read(0, small))
 		}
 	}
+}
+
+func TestAFailedSyncOfANewManifestsNameEndsTheStoreButNotTheProcess(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r := newRig(t, fs)
+	var named atomic.Bool
+	fs.before(func(o op) error {
+		if named.Load() && o.is("sync", indexDir) && strings.HasSuffix(o.path, indexDir) {
+			return syscall.EIO
+		}
+		named.CompareAndSwap(false, o.is("create", "marker.manifest"))
+		return nil
+	})
+	// Flushes make the manifest grow until Pebble begins a new one.
+	stored := 0
+	for ; r.put(stored, 1) == nil; stored++ {
+		flushed, err := r.store.index.db.AsyncFlush()
+		must(t, err)
+		select {
+		case <-flushed:
+		case <-time.After(time.Millisecond):
+		}
+	}
+	_ = r.store.Close() // It repeats the failure.
+	fs.before(nil)
+	must(t, openRig(t, r.config).read(stored-1, 1))
 }

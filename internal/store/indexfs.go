@@ -85,7 +85,20 @@ func (x *indexFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return indexFile{dir, x}, nil
+	return indexFolder{dir, x}, nil
+}
+
+type indexFolder struct {
+	vfs.File
+	fs *indexFS
+}
+
+// Sync waits after a failure, as a write does, and never reports it: Pebble panics if it cannot sync the name of a new manifest.
+func (f indexFolder) Sync() error {
+	if f.fs.disk.sync(f.File.Sync) != nil {
+		f.fs.wait(nil)
+	}
+	return nil
 }
 
 // Remove keeps everything after a failure, since nobody knows which files the manifest on the disk names.
