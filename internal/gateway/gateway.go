@@ -149,7 +149,10 @@ func (g *Gateway) ask(ctx context.Context, ns *clusterpb.Namespace, query *pb.Qu
 			answer, _, err = g.meta.Query(ctx, ns, query)
 		}
 		if answer.GetRenew() {
-			if _, renewErr := g.renew(ctx, ns, query.Ref); renewErr != nil {
+			if _, renewErr := g.renew(ctx, ns, query.Ref); errs.Is(renewErr, errs.Full) {
+				// Only writes are refused for lack of room, and their callers are told to stay away for long.
+				return nil, errs.New(errs.Unavailable, "the transaction cannot be renewed: %v", renewErr)
+			} else if renewErr != nil {
 				return nil, renewErr
 			}
 		}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/tables/disktest"
 )
 
 // sizedFS is a disk of 1 GiB, of which the store's files may use sizeBytes.
@@ -92,5 +94,41 @@ func fillAndEmpty(t *testing.T, fileBytes int) {
 			}
 			return err == nil
 		})
+	}
+}
+
+func TestAReadThatCannotRenewItsTransactionIsUnavailableAndNotFull(t *testing.T) {
+	s, ctx, disk := newSite(t), t.Context(), disktest.New()
+	config := blank("n1", "a")
+	config.FS, config.MaxLogBytes = disk, 256<<10
+	c, err := client.New(client.Config{Endpoints: []string{s.start(config).Advertise}, Transport: s.transport(), RetryBudget: time.Second})
+	must(t, err)
+	s.await("the cluster is founded", func() bool {
+		_, err := c.Init(ctx, client.InitOptions{})
+		return err == nil || client.Code(err) == client.Conflict
+	})
+	s.await("the namespace is made", func() bool {
+		_, err := c.CreateNamespace(ctx, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 1}})
+		return err == nil || client.Code(err) == client.Conflict
+	})
+	var txn *client.Transaction
+	s.await("a transaction begins", func() bool { txn, err = c.Begin(ctx, "tiles", client.BeginOptions{}); return err == nil })
+	disk.SetHook(func(op disktest.Op, path string) error {
+		if !strings.Contains(path, "/meta/") {
+			return nil
+		}
+		return disktest.Full(op, path)
+	})
+	defer disk.SetHook(nil)
+	s.await("the log has no room", func() bool {
+		_, err := c.Publish(ctx, "tiles", []client.Change{client.Put("empty", client.Bytes(nil))}, client.PublishOptions{Message: strings.Repeat("m", 4000)})
+		return client.Code(err) == client.Full
+	})
+	s.await("a read is refused", func() bool {
+		_, _, err = c.Read(ctx, txn.Address("absent"), client.ReadOptions{})
+		return client.Code(err) != client.NotFound
+	})
+	if client.Code(err) != client.Unavailable {
+		t.Fatalf("the read gave %v", err)
 	}
 }
