@@ -26,9 +26,13 @@ func (n *nemesis) heal() {
 	ctx, stop := context.WithCancel(n.ctx)
 	var attending sync.WaitGroup
 	attending.Go(func() { n.attend(ctx) })
-	for _, node := range n.where(func(m *member) bool { return m.gone }) {
-		n.await("the removal of "+node, func() error { return n.remove(node) })
-	}
+	// Each is tried in turn, since a group that waits for one of them holds up the removal of the others.
+	n.await("the removal of the nodes that are gone", func() (err error) {
+		for _, node := range n.where(func(m *member) bool { return m.gone }) {
+			err = errors.Join(err, n.remove(node))
+		}
+		return err
+	})
 	for _, node := range n.where(func(m *member) bool { return m.leaving || m.staying }) {
 		n.await("the end of the drain of "+node, func() error { return n.endDrain(node) })
 	}
