@@ -80,12 +80,18 @@ type checker struct {
 	// sightings are what the answers claim about the order of things.
 	sightings []sighting
 	digests   map[span]string
+	// tags are the ETags that were seen, by the digest of their content.
+	tags   map[string]uint64
+	tagged map[uint64]bool
 	// searchSteps is what Porcupine may spend on a window.
 	searchSteps int
 }
 
 func newChecker(record *Record, history *History) *checker {
-	return &checker{History: history, record: record, verdict: newVerdict(record), made: map[int]uint64{}, digests: map[span]string{}, searchSteps: windowSteps}
+	return &checker{
+		History: history, record: record, verdict: newVerdict(record), made: map[int]uint64{}, digests: map[span]string{},
+		tags: map[string]uint64{}, tagged: map[uint64]bool{}, searchSteps: windowSteps,
+	}
 }
 
 // Check holds the record against every promise, and its counts against the floors.

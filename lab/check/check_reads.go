@@ -92,10 +92,20 @@ func (c *checker) checkAnswer(call *Call, at tree, promise string) {
 		c.breach(promise, "an answer differs from its version, which holds the second line", call, want)
 	case call.Kind == kindRead && call.Digest != c.digestOf(span{content, call.Offset, call.Length}):
 		c.breach(rightBytes, "a read gave other bytes than were written", call)
+	case call.Tag != 0:
+		c.checkTag(call, c.digestOf(span{content: content}))
 	case call.Kind == kindStat:
 		c.checkBlocks(call)
 		c.checkReceipts(call)
 	}
+}
+
+// checkTag requires equal ETags for equal contents, and only for those.
+func (c *checker) checkTag(call *Call, content string) {
+	if tag, ok := c.tags[content]; ok && tag != call.Tag || !ok && c.tagged[call.Tag] {
+		c.breach(rightBytes, "an ETag does not stand for one content, or a content has two", call)
+	}
+	c.tags[content], c.tagged[call.Tag] = call.Tag, true
 }
 
 func (c *checker) digestOf(s span) string {

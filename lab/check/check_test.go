@@ -160,6 +160,8 @@ func doctoredAnswers() map[string]doctored {
 		"a version's file is not read back":    {durable, func(s *story) { s.drop(s.lastRead) }},
 		"a snapshot's file is not read back":   {durable, func(s *story) { s.drop(s.cited) }},
 		"a file has another's bytes":           {rightBytes, func(s *story) { s.lastRead.Digest = s.fresh.Digest }},
+		"two contents share an ETag":           {rightBytes, func(s *story) { s.fresh.Tag, s.ranged.Tag = 1, 1 }},
+		"a content has two ETags":              {rightBytes, func(s *story) { s.lastRead.Tag, s.ranged.Tag = 1, 2 }},
 		"a range is off by one":                {rightBytes, func(s *story) { s.ranged.Offset-- }},
 		"a snapshot reads another version":     {fixedSnapshots, func(s *story) { s.cited.Version = 3 }},
 		"a snapshot is lost":                   {fixedSnapshots, func(s *story) { clear(s.Snapshots) }},

@@ -88,7 +88,8 @@ func (d rawDoor) read(ctx context.Context, file client.Address, call *Call) erro
 	}
 	found.Version, _ = strconv.ParseUint(header.Get(varvepb.HeaderVersion), 10, 64)
 	call.Version, _ = strconv.ParseUint(header.Get(varvepb.HeaderAt), 10, 64)
-	call.Files, call.Digest = []File{found}, digest(data)
+	tag := sha256.Sum256([]byte(header.Get("Etag")))
+	call.Files, call.Digest, call.Tag = []File{found}, digest(data), binary.LittleEndian.Uint64(tag[:])
 	return nil
 }
 

@@ -226,6 +226,8 @@ type Call struct {
 	Files  []File  `json:",omitempty"`
 	Digest string  `json:",omitempty"`
 	Blocks []Block `json:",omitempty"`
+	// Tag is a hash of the ETag that a single attempt at a read was given.
+	Tag uint64 `json:",omitempty"`
 	// Signature is the content type of signaturePath in a listing.
 	Signature string `json:",omitempty"`
 	// Reached is the version that a listing was on when it failed.

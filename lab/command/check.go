@@ -66,7 +66,7 @@ func (a *app) checkCommand() *cobra.Command {
 	flags.Float64Var(&f.rate, "rate", 0, "`calls` a second of a heavy load; 0 is as many as the cluster carries")
 	flags.IntVar(&f.hot, "hot", 16, "hot namespaces of a heavy load")
 	flags.IntVar(&f.jobs, "jobs", 12, "jobs in each hot namespace")
-	flags.Int64Var(&f.maxCalls, "max-calls", 15_000_000, "end the load after so many calls; each million takes about a GiB of memory")
+	flags.Int64Var(&f.maxCalls, "max-calls", 12_000_000, "end the load after so many calls; each million takes up to 2.5 GiB of memory")
 	flags.DurationVar(&c.HealBound, "heal-within", 10*time.Minute, "how long full protection may take to return once the load has ended")
 	flags.DurationVar(&c.RestBound, "collect-within", 5*time.Minute, "how long the garbage may take to go after that")
 	flags.StringVar(&f.out, "out", "", "`DIR` for the record, the verdict and the picture (default: that of --record, or check-SEED)")
