@@ -141,14 +141,6 @@ func (j *job) anyGateway() Door {
 	return rawDoor{gateway.Name, gateway.URL, j.transport}
 }
 
-// sparse stretches a distance or odds in a hot namespace.
-func (j *job) sparse(n, factor int) int {
-	if j.load.Hot {
-		return n * factor
-	}
-	return n
-}
-
 func (j *job) door() Door {
 	if j.viaClient {
 		return j.library()
@@ -199,7 +191,7 @@ func (j *job) readSomething(ctx context.Context) {
 
 func (j *job) takeSnapshot(ctx context.Context) {
 	// Jobs that have seen about the same version compete for a name.
-	w := Write{Snapshot: fmt.Sprintf("cite-%d", j.seen.Version/uint64(j.sparse(100, 20)))}
+	w := Write{Snapshot: fmt.Sprintf("cite-%d", j.seen.Version/j.load.CiteEvery)}
 	if j.oneIn(2) {
 		w.Of = j.seen.Version
 	}
@@ -326,7 +318,7 @@ func (j *job) drawPath() string {
 // changes as versions go by, so that equal blocks are often written at the same time.
 func (j *job) drawContent() *Content {
 	seed := j.random.Uint64()
-	if j.expires() && j.oneIn(j.sparse(5, 10)) {
+	if odds := map[bool]int{false: 5, true: 50}[j.load.Hot]; j.expires() && j.oneIn(odds) {
 		return recurring(j.seen.Version/100 + seed%recurringFiles)
 	}
 	if j.oneIn(5) {

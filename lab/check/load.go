@@ -30,7 +30,9 @@ type NamespaceLoad struct {
 	Jobs         Jobs
 	// Rest is the mean pause between two steps of a job: 20 ms unless set.
 	Rest time.Duration
-	// Hot makes so many versions that fewer of them get a snapshot, and fewer of its files are large.
+	// CiteEvery is how many versions compete for one snapshot's name: 100 unless set. What a snapshot names is never collected.
+	CiteEvery uint64
+	// Hot keeps to the load's rate, and makes so many versions that fewer of its files are large.
 	Hot bool
 }
 
@@ -73,6 +75,9 @@ func Heavy(hotNamespaces, jobsEach int, callsPerSecond float64) Load {
 			Rest: 5 * time.Millisecond, Hot: true, Jobs: Jobs{Plain: jobsEach, Sentries: 1, Scribes: 1},
 		})
 	}
+	for i := range load.Namespaces {
+		load.Namespaces[i].CiteEvery = 2000
+	}
 	return load
 }
 
@@ -102,7 +107,8 @@ func (l Load) fitted(nodes int) (Load, error) {
 		if n.KeepVersions == 0 && n.Jobs.Transactions+n.Jobs.Pins+n.Jobs.Sheaves > 0 {
 			return l, fmt.Errorf("%s keeps every version, so it can have no jobs for transactions, pins or sheaves", n.Name)
 		}
-		if n.Rest = cmp.Or(n.Rest, meanRest); n.Replicas == 0 || nodes < 7 {
+		n.Rest, n.CiteEvery = cmp.Or(n.Rest, meanRest), cmp.Or(n.CiteEvery, 100)
+		if n.Replicas == 0 || nodes < 7 {
 			n.Replicas = 3
 		}
 		fitted.Namespaces = append(fitted.Namespaces, n)
