@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/names"
 	"github.com/tidewater-imaging/varve/internal/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -22,6 +23,9 @@ func readSnapshot(rows *tables.Reader, name string) (*pb.Snapshot, error) {
 
 // createSnapshot touches no block. A name is given once, so that a citation cannot come to mean other bytes.
 func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
+	if ref, _ := names.ParseRef(create.GetName()); ref.Snapshot == "" {
+		return failed(errs.New(errs.Invalid, "%.80q cannot name a snapshot", create.GetName()))
+	}
 	key, earlier := textKey(tableSnapshots, create.GetName()), &pb.Snapshot{}
 	if s.rows.Get(key, earlier) {
 		return failed(errs.New(errs.Conflict, "the name %q was given to version %d, and a snapshot's name is never used again",
