@@ -35,3 +35,4 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [31](31-recorded-runs.md) Recorded runs: one rule in the place of the ticket
 - [32](32-a-floor-that-was-loosened.md) A floor that was loosened, and put back
 - [33](33-stuck-tables-and-hung-disks.md) Tables that would not close, and disks that hang
+- [34](34-one-checker.md) One checker for every kind of run
