@@ -18,7 +18,10 @@ The exact check takes the order that the cluster claims and verifies it. That is
 3. A register of sizes for each contested path, and a counter for the head. No version number orders a path's writes. It does not see that a listing is of one moment.
 
 Two things keep the search short. A read that lasts all through another of the same value is dropped, since it fits wherever that one does. And a path's history is cut where no write to it is under way.
-The bound is in steps and not in seconds, because a simulation's clock stands still while it computes. No window of a real record has reached it so far.
+The bound is in steps and not in seconds, because a simulation's clock stands still while it computes.
+
+That was not enough. With 48 jobs on one namespace, 1,070 of 5,538 windows took over 20,000 steps and the worst 2,666,915, too near the bound of 20 million for a test that must not flake.
+So a search that has spent 100,000 steps tries the order that the cluster claims, and goes on freely only if that does not fit. The verdict is the same either way, since any order that fits is a proof.
 
 The first real record failed, with 160 breaches that the exact check did not see. The new model was wrong: a `not_found` names its path, and that was taken for a file of no bytes. The doctored
 records had not shown it, since their errors named no path. It also failed the first runs of `make faults` and of the simulation. Once it was mended, the same record passed.

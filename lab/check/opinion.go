@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
 // Porcupine gives a second opinion, with a model of its own and an order that it finds by itself. Each contested path is a register,
@@ -18,8 +15,6 @@ import (
 const (
 	// A window has about so many operations of a path, or so many versions of the head.
 	windowOps, windowVersions = 240, 100
-	// windowSteps bounds the search in one window. It counts steps, since a simulation's clock stands still during work.
-	windowSteps = 20_000_000
 
 	noFile, anything = -1, -2
 	headRegister     = "the head"
@@ -31,6 +26,8 @@ type access struct {
 	from, to   int64
 	writes     bool
 	call       *Call
+	// claimed is the version at which the cluster says that it happened, or 0.
+	claimed uint64
 }
 
 // effect is a commit that made a version, and the time within which it did.
@@ -88,11 +85,11 @@ func (c *checker) headAccesses(effects []effect, reads []*Call) (all []access) {
 		if e.IfHead != nil {
 			from = int64(*e.IfHead)
 		}
-		all = append(all, access{e.start, e.end, from, int64(e.version), true, e.call})
+		all = append(all, access{e.start, e.end, from, int64(e.version), true, e.call, e.version})
 	}
 	for _, call := range reads {
 		if call.Code == CodeOK {
-			all = append(all, access{call.Start, call.End, int64(call.Version), int64(call.Version), false, call})
+			all = append(all, access{call.Start, call.End, int64(call.Version), int64(call.Version), false, call, call.Version})
 		}
 	}
 	return thin(all)
@@ -108,7 +105,7 @@ func (c *checker) writesTo(path string, effects []effect, reads []*Call) (all []
 		}
 	}
 	for _, e := range effects {
-		a := access{e.start, e.end, anything, anything, e.In != 0 && overlap([]string{path}, c.touched(e.Write)), e.call}
+		a := access{e.start, e.end, anything, anything, e.In != 0 && overlap([]string{path}, c.touched(e.Write)), e.call, e.version}
 		for _, change := range e.Changes {
 			switch {
 			case change.Move && overlap([]string{path}, []string{change.From}):
@@ -150,7 +147,7 @@ func readsOf(path string, reads []*Call) (all []access) {
 			if file, ok := call.shows(path); ok {
 				value = file.Size
 			}
-			all = append(all, access{call.Start, call.End, value, value, false, call})
+			all = append(all, access{call.Start, call.End, value, value, false, call, call.Version})
 		}
 	}
 	return all
@@ -213,81 +210,4 @@ func (c *checker) searchPath(path string, all []access) {
 			return
 		}
 	}
-}
-
-// search reports whether Porcupine found an order for one window.
-func (c *checker) search(register string, first int64, window []access) bool {
-	steps := 0
-	model := porcupine.Model{
-		Init: func() any { return first },
-		Hash: func(state any) uint64 { return uint64(state.(int64)) },
-		Step: func(state, input, _ any) (bool, any) {
-			a, value := input.(*access), state.(int64)
-			steps++
-			return steps < c.searchSteps && (a.from == anything || value == anything || value == a.from), a.to
-		},
-		DescribeOperation: func(input, _ any) string { return input.(*access).String() },
-		DescribeState:     func(state any) string { return valueName(state.(int64)) },
-	}
-	history := make([]porcupine.Operation, len(window))
-	for i := range window {
-		history[i] = porcupine.Operation{Input: &window[i], Call: int64(window[i].start), Return: int64(window[i].end)}
-	}
-	c.verdict.Counts["Porcupine: windows"]++
-	c.verdict.Counts["Porcupine: operations"] += len(window)
-	switch {
-	case porcupine.CheckOperations(model, history):
-		return true
-	case steps >= c.searchSteps:
-		c.verdict.Lacks = append(c.verdict.Lacks, fmt.Sprintf("Porcupine gave up on %s of %s at %v", register, c.Name, window[0].start))
-	default:
-		steps = 0
-		c.showIllegal(register, model, history)
-	}
-	return false
-}
-
-// showIllegal blames the first call to end that the longest order leaves out.
-func (c *checker) showIllegal(register string, model porcupine.Model, history []porcupine.Operation) {
-	var rows []int64
-	for i, op := range history {
-		row := slices.IndexFunc(rows, func(end int64) bool { return end < op.Call })
-		if row < 0 {
-			row, rows = len(rows), append(rows, 0)
-		}
-		history[i].ClientId, rows[row] = row, op.Return
-	}
-	_, info := porcupine.CheckOperationsVerbose(model, history, 0)
-	var longest []int
-	for _, order := range info.PartialLinearizations()[0] {
-		if len(order) > len(longest) {
-			longest = order
-		}
-	}
-	var stuck *access
-	for i, op := range history {
-		if a := op.Input.(*access); !slices.Contains(longest, i) && (stuck == nil || a.end < stuck.end) {
-			stuck = a
-		}
-	}
-	before := len(c.verdict.Breaches)
-	c.breach(searchedOrder, fmt.Sprintf("Porcupine finds no order for %s, in which %q fits", register, stuck), stuck.call)
-	var page strings.Builder
-	if len(c.verdict.Breaches) > before && porcupine.Visualize(model, info, &page) == nil {
-		c.verdict.Breaches[before].view = page.String()
-	}
-}
-
-func (a *access) String() string {
-	switch {
-	case !a.writes:
-		return "read " + valueName(a.to)
-	case a.from != anything:
-		return fmt.Sprintf("%s → %s", valueName(a.from), valueName(a.to))
-	}
-	return "write " + valueName(a.to)
-}
-
-func valueName(value int64) string {
-	return cmp.Or(map[int64]string{noFile: "absent", anything: "?"}[value], fmt.Sprint(value))
 }

@@ -75,9 +75,9 @@ func TestPorcupineCatchesTwoWinnersOfALock(t *testing.T) {
 
 func TestASearchThatRunsOutOfStepsIsInconclusive(t *testing.T) {
 	// No order of so many writes at once explains the read, and there are too many to try.
-	window := []access{{10, 11, 99, 99, false, &Call{}}}
+	window := []access{{10, 11, 99, 99, false, &Call{}, 0}}
 	for value := range int64(20) {
-		window = append(window, access{0, 9, anything, value, true, &Call{}})
+		window = append(window, access{0, 9, anything, value, true, &Call{}, 0})
 	}
 	c := newChecker(&Record{}, &History{})
 	c.searchSteps = 10_000
@@ -88,11 +88,29 @@ func TestASearchThatRunsOutOfStepsIsInconclusive(t *testing.T) {
 
 func TestThinningDropsOnlyReadsThatAnotherStandsFor(t *testing.T) {
 	read := func(start, end time.Duration, value int64) access {
-		return access{start, end, value, value, false, &Call{}}
+		return access{start, end, value, value, false, &Call{}, 0}
 	}
-	write := access{0, 9, 1, 2, true, &Call{}}
+	write := access{0, 9, 1, 2, true, &Call{}, 0}
 	kept := []access{write, read(1, 8, 2), read(2, 4, 1), read(3, 5, 1)}
 	if got := thin(append(slices.Clone(kept), read(1, 6, 1))); !slices.Equal(got, kept) {
 		t.Errorf("it keeps %v", got)
+	}
+}
+
+func TestAHintShortensALongSearchAndAWrongOneChangesNoVerdict(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The first of ten writes at once is read after them all.
+		claimed uint64
+		hints   int
+	}{"a true hint": {20, 1}, "a wrong hint": {1, 0}} {
+		window := []access{{0, 9, anything, 1, true, &Call{}, c.claimed}, {10, 11, 1, 1, false, &Call{}, 20}}
+		for value := range int64(9) {
+			window = append(window, access{1, 9, anything, 2 + value, true, &Call{}, uint64(2 + value)})
+		}
+		judge := newChecker(&Record{}, &History{})
+		judge.searchSteps = 1000 * firstShare
+		if !judge.search("a path", noFile, window) || judge.verdict.Counts["Porcupine: windows that took a hint"] != c.hints {
+			t.Errorf("%s: %v, with %v", name, judge.verdict.Err(), judge.verdict.Counts)
+		}
 	}
 }
