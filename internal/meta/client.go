@@ -52,6 +52,9 @@ func (c *Client) Propose(ctx context.Context, ns *clusterpb.Namespace, command *
 	result := &pb.Result{}
 	s := c.search(kindPropose, &metapb.Request{Group: ns.Id, Body: encode(command)}, "namespace "+ns.Name, ns.Replicas)
 	err := s.run(ctx, result)
+	if err == nil && !fitsCommand(result, command) {
+		result, err = &pb.Result{}, s.misfit()
+	}
 	*doubt = *doubt || s.doubt
 	return result, err
 }
@@ -59,12 +62,12 @@ func (c *Client) Propose(ctx context.Context, ns *clusterpb.Namespace, command *
 // Query asks a namespace's leader for a linearizable answer, and says which node gave it. An answer that
 // is an error comes back as both.
 func (c *Client) Query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, uint32, error) {
-	return c.query(ctx, ns, &metapb.Request{Group: ns.Id, Body: encode(query)})
+	return c.query(ctx, ns, query, false)
 }
 
 // QueryAny takes the answer of any replica that has one, so it needs no majority. An error is still linearizable.
 func (c *Client) QueryAny(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
-	answer, _, err := c.query(ctx, ns, &metapb.Request{Group: ns.Id, Body: encode(query), AnyReplica: true})
+	answer, _, err := c.query(ctx, ns, query, true)
 	return answer, err
 }
 
@@ -83,17 +86,23 @@ func (c *Client) QueryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 	if answer.Error != nil {
 		return nil, answer.Error
 	}
+	if !fitsQuery(answer, query) {
+		return nil, s.misfit()
+	}
 	return answer, nil
 }
 
-func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, request *metapb.Request) (*pb.Answer, uint32, error) {
-	answer := &pb.Answer{}
+func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, anyReplica bool) (*pb.Answer, uint32, error) {
+	answer, request := &pb.Answer{}, &metapb.Request{Group: ns.Id, Body: encode(query), AnyReplica: anyReplica}
 	s := c.search(kindQuery, request, "namespace "+ns.Name, ns.Replicas)
 	if err := s.run(ctx, answer); err != nil {
 		return nil, 0, err
 	}
 	if answer.Error != nil {
 		return answer, 0, answer.Error
+	}
+	if !fitsQuery(answer, query) {
+		return nil, 0, s.misfit()
 	}
 	return answer, s.asked.Peer().Node, nil
 }

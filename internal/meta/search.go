@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -154,6 +155,12 @@ func (s *search) decode(body []byte, result interface{ UnmarshalVT([]byte) error
 		return s.unavailable(err)
 	}
 	return nil
+}
+
+// misfit is for an answer that can be read, and makes no sense.
+func (s *search) misfit() error {
+	s.doubt = true
+	return s.unavailable(fmt.Errorf("the answer of replica %v does not fit the question", s.asked))
 }
 
 func (s *search) unavailable(cause error) error {
