@@ -66,9 +66,8 @@ func stories() [][]byte {
 	}
 }
 
-// somePack returns one of the packs that the rows have, with its contents.
-func (w *twins) somePack(choice int) *blockpb.Pack {
-	var packs []*blockpb.Pack
+// packs returns those that the rows have, with their contents.
+func (w *twins) packs() (packs []*blockpb.Pack) {
 	cursor := w.rows().ScanPrefix(tableKey(tablePacks))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
@@ -78,6 +77,11 @@ func (w *twins) somePack(choice int) *blockpb.Pack {
 		row.Pack.Blocks = contents.Blocks
 		packs = append(packs, row.Pack)
 	}
+	return packs
+}
+
+func (w *twins) somePack(choice int) *blockpb.Pack {
+	packs := w.packs()
 	if len(packs) == 0 {
 		return w.maker.pack(put("", "unknown").Blocks, three()...)
 	}
@@ -155,6 +159,9 @@ func (w *twins) write(kind, x int) *pb.Command {
 		changes[0] = &pb.Change{Change: &varvepb.Change{Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: []string{"v1", "s"}[x%2]}}}}
 	}
 	changes[0].Change.Recursive = kind >= doMoveFolder && kind <= doRestore
+	if x >= 248 && len(changes[0].Blocks) > 0 {
+		changes[0].Blocks[0].Size++ // Edits would have to agree in three places to tell this lie.
+	}
 	command := w.maker.request(nodes, changes...)
 	if kind == doHold {
 		command.GetCommit().Changes = nil
@@ -163,7 +170,10 @@ func (w *twins) write(kind, x int) *pb.Command {
 }
 
 func (w *twins) upkeep(kind, x, y int) *pb.Command {
-	h, pack := w.machines[0].header, w.somePack(x)
+	h, pack := w.machines[0].header, (*blockpb.Pack)(nil)
+	if kind >= doSwap && kind <= doReport {
+		pack = w.somePack(x)
+	}
 	store := w.machines[0].stores.byNode[uint32(1+x%12)].CloneVT()
 	switch kind {
 	case doReserve:
@@ -187,7 +197,7 @@ func (w *twins) upkeep(kind, x, y int) *pb.Command {
 		graft := &pb.Graft{Pack: pack.Id, Old: pack.Shards[:1], New: []*blockpb.Shard{replacement}}
 		return &pb.Command{Op: &pb.Command_Repair{Repair: &pb.Repair{Grafts: []*pb.Graft{graft}}}}
 	case doReport:
-		return &pb.Command{Op: &pb.Command_Report{Report: &pb.Report{Names: shardNames(pack)[:(1+y%3)*block.ShardNameBytes]}}}
+		return &pb.Command{Op: &pb.Command_Report{Report: &pb.Report{Names: shardNames(pack)[:(1+y%len(pack.Shards))*block.ShardNameBytes]}}}
 	case doMended:
 		return &pb.Command{Op: &pb.Command_Mended{Mended: &pb.Mended{TroubleIndex: h.MendedIndex}}}
 	case doChecked:

@@ -134,6 +134,12 @@ func (w *twins) checkEnd() {
 	if !maps.EqualFunc(rawRows(w.rows()), rawRows(&w.batches[1].Reader), bytes.Equal) {
 		w.t.Fatal("the replicas have different rows")
 	}
+	if w.machines[0].header.SealIndex != 0 {
+		return // It answers nothing.
+	}
+	for _, pack := range w.packs() {
+		checkShardNames(w.t, w.rows(), pack)
+	}
 	for _, file := range Answer(w.rows(), &pb.Query{Op: &pb.Query_List{List: &pb.List{Recursive: true}}}, 0).Listing.GetFiles() {
 		answer := Answer(w.rows(), &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: file.Path, Length: file.Size}}}, 0)
 		size := uint64(0)
@@ -141,7 +147,6 @@ func (w *twins) checkEnd() {
 			if size += uint64(place.Block.Size); uint64(place.Offset)+uint64(place.Block.Size) > uint64(place.Pack.Size) {
 				w.t.Fatalf("%q has a block outside its pack: %v", file.Path, place)
 			}
-			checkShardNames(w.t, w.rows(), place.Pack)
 		}
 		if answer.Error != nil || size != file.Size {
 			w.t.Fatalf("%v is listed, and is located as %v", file, answer)
@@ -150,7 +155,7 @@ func (w *twins) checkEnd() {
 	w.maker.must(w.rows().Err())
 }
 
-// checkShardNames is rule 5 from the other side: no shard that a file needs may be erased.
+// checkShardNames is rule 5 from the other side: no shard that a row names may be erased.
 func checkShardNames(t *testing.T, rows *tables.Reader, pack *blockpb.Pack) {
 	verdicts := Answer(rows, &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: shardNames(pack)}}}, 0).Verdicts
 	if len(verdicts) != len(pack.Shards) || slices.Contains(verdicts, pb.Verdict_VERDICT_ERASE) {

@@ -1,9 +1,11 @@
 package namespace
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/block"
@@ -44,6 +46,10 @@ func (s step) gateCommit(commit *pb.Commit, holder uint64) *pb.Result {
 	uploaded := map[block.Hash]uint32{}
 	for _, pack := range commit.Packs {
 		for _, b := range pack.Blocks {
+			// A row keeps one size. To move it by another would spoil its packs' counts, and later stop every replica.
+			if cmp.Or(uploaded[block.Hash(b.Sha256)], s.blocks.get(s.rows, b.Sha256).GetSize(), b.Size) != b.Size {
+				return failed(errs.New(errs.Invalid, "block %x has two sizes", b.Sha256))
+			}
 			uploaded[block.Hash(b.Sha256)] = b.Size
 		}
 	}
@@ -182,7 +188,20 @@ func wellFormed(pack *blockpb.Pack) bool {
 		size += uint64(b.Size)
 	}
 	fresh := !slices.ContainsFunc(pack.Shards, func(shard *blockpb.Shard) bool { return shard.GetGraft() != nil || shard.GetFaulty() })
-	return fresh && size > 0 && size == uint64(pack.Size)
+	return fresh && wellNamed(pack.Id, pack.Shards) && size > 0 && size == uint64(pack.Size)
+}
+
+// wellNamed reports whether each shard has a name of its own, which leads back to the ID. A shard whose name led to
+// another would be judged to have no row, and erased (rule 5).
+func wellNamed(id *blockpb.PackId, shards []*blockpb.Shard) bool {
+	var sent [block.MaxSends]bool
+	for _, shard := range shards {
+		if shard.GetSend() >= block.MaxSends || sent[shard.GetSend()] {
+			return false
+		}
+		sent[shard.GetSend()] = true
+	}
+	return id.GetNumber() <= math.MaxUint64/block.MaxSends
 }
 
 func malformed(b *blockpb.Block) bool { return len(b.GetSha256()) != sha256.Size || b.GetSize() == 0 }

@@ -78,13 +78,12 @@ func wellFormedGraft(graft *pb.Graft) bool {
 	if graft.GetPack() == nil || len(graft.New) == 0 || len(graft.New) != len(graft.Old) || len(graft.New) > block.MaxWidth {
 		return false
 	}
-	for i, shard := range graft.New {
-		sent := slices.ContainsFunc(graft.New[:i], func(earlier *blockpb.Shard) bool { return earlier.Send == shard.GetSend() })
-		if shard.GetGraft() == nil || !samePack(shard.Graft, graft.New[0].Graft) || shard.Faulty || shard.Send >= block.MaxSends || sent {
+	for _, shard := range graft.New {
+		if shard.GetGraft() == nil || !samePack(shard.Graft, graft.New[0].Graft) || shard.Faulty {
 			return false
 		}
 	}
-	return true
+	return wellNamed(graft.New[0].Graft, graft.New)
 }
 
 // unname follows a pack's row ceasing to name some shards, while it keeps others.

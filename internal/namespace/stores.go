@@ -97,8 +97,7 @@ func sameMachine(a, b *pb.Store) bool {
 
 func (s step) tellStores(tell *pb.TellStores) *pb.Result {
 	for _, store := range tell.GetStores() {
-		// No map has an incarnation 0, or one that goes back, which would make lost shards count again.
-		if old := s.stores.byNode[store.Node]; (old == nil || old.Epoch < store.Epoch) && store.Incarnation >= max(1, old.GetIncarnation()) {
+		if old := s.stores.byNode[store.Node]; (old == nil || old.Epoch < store.Epoch) && mayFollow(old, store) {
 			s.learn(old, store)
 		}
 	}
@@ -107,6 +106,11 @@ func (s step) tellStores(tell *pb.TellStores) *pb.Result {
 		s.header.NodesEpoch = max(s.header.NodesEpoch, tell.GetEpoch())
 	}
 	return &pb.Result{}
+}
+
+// mayFollow reports whether a map could hold this news. Incarnations count up from 1, and each keeps its roles.
+func mayFollow(old, store *pb.Store) bool {
+	return store.Incarnation > old.GetIncarnation() || old != nil && store.Incarnation == old.Incarnation && store.Absent == old.Absent
 }
 
 // learn takes news of a node, and notes what it may call for. Being noted here is what queues repair.
