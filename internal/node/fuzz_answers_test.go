@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -168,6 +171,10 @@ func chores(ctx context.Context, c *client.Client) []func(round int) {
 // come back with its input: go by its stack.
 func FuzzPeerAnswers(f *testing.F) {
 	const stores = 1 << (transport.KindStore / 16)
+	// The engine throws away what its worker prints as it dies, so scripts/fuzz.sh names a file for that.
+	if file, err := os.OpenFile(os.Getenv("VARVE_FUZZ_CRASHES"), os.O_WRONLY|os.O_APPEND, 0); err == nil {
+		check(f, errors.Join(debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close()))
+	}
 	f.Add(uint64(1), uint16(stores))
 	f.Fuzz(func(t *testing.T, seed uint64, users uint16) {
 		l := &liar{random: rand.New(rand.NewPCG(seed, uint64(users)))}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,7 +55,7 @@ func yardConfig(fs vfs.FS, name string) node.Config {
 
 func (y *yard) Write(line []byte) (int, error) {
 	if bytes.Contains(line, []byte("http: panic")) {
-		y.panicked.Store(new(string(line)))
+		y.panicked.Store(new(strings.NewReplacer(`\n`, "\n", `\t`, "\t").Replace(string(line))))
 	}
 	return len(line), nil
 }
