@@ -42,6 +42,7 @@ type follower struct {
 	idle        bool   // it has agreed, in the present lull
 	bulkThrough uint64 // the last entry that was sent on the lane for bulk
 	fedThrough  uint64 // the last entry that it had, as a learner
+	lap         lap
 	snapshot    outgoingSnapshot
 	report      report
 
@@ -245,7 +246,7 @@ func (r *replica) survey() (s survey) {
 		}
 		s.restless = s.restless || !f.idle
 		r.stretchFor(f, p)
-		if p.State == tracker.StateReplicate && p.Match >= r.tickCommit {
+		if lapped := f.lap.tick(p.Match, r.commit); p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || p.IsLearner && lapped) {
 			s.caughtUp = append(s.caughtUp, id)
 		}
 		if p.State != tracker.StateReplicate || p.Match < r.last {
@@ -256,4 +257,20 @@ func (r *replica) survey() (s survey) {
 		}
 	})
 	return s
+}
+
+// lap times how long a follower takes to get what was committed when the lap began. Under load, one whose syncs take
+// longer than a tick never holds the commits of a tick ago. As a learner it would leave its group short of a voter for good.
+type lap struct {
+	goal  uint64
+	ticks int
+	quick bool
+}
+
+// tick reports whether the last lap, and this one so far, took less than an election does.
+func (l *lap) tick(match, commit uint64) bool {
+	if l.ticks++; match >= l.goal {
+		*l = lap{goal: commit, quick: l.goal > 0 && l.ticks <= electionTicks}
+	}
+	return l.quick && l.ticks <= electionTicks
 }

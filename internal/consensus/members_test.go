@@ -190,3 +190,27 @@ func TestPowerLossAtEachStepOfTakingASnapshotIn(t *testing.T) {
 		})
 	}
 }
+
+func TestALearnerWhoseSyncsTakeLongerThanATickIsPromotedUnderLoad(t *testing.T) {
+	c := newCluster(t, 3, Config{})
+	c.found(1, 1, 2)
+	// The voters' own syncs keep the load to what the learner can take in.
+	for n, takes := range map[int]time.Duration{1: testTick / 10, 2: testTick / 10, 3: 5 * testTick / 2} {
+		c.nodes[n].fs.SetHook(func(op disktest.Op, _ string) error {
+			if op == disktest.Sync {
+				time.Sleep(takes)
+			}
+			return nil
+		})
+	}
+	stop := c.load([]uint64{1}, 2, 100)
+	c.change((*Host).AddLearner, 1, id(3))
+	must(t, c.host(3).Join(1, id(3)))
+	c.eventually("the learner is promoted", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		return c.host(c.leader(1)).Promote(ctx, 1, id(3)) == nil
+	})
+	stop()
+	c.verify(1, 1, 2, 3)
+}
