@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/cluster"
 	"github.com/tidewater-imaging/varve/internal/consensus"
 	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/transport"
 	"github.com/tidewater-imaging/varve/internal/witness"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -41,7 +42,7 @@ func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*
 	if t.answered[node.Id] || !node.Down && rootErr == nil {
 		err = f.checkDrained(ctx, m, node, t.answered[node.Id])
 	} else {
-		response.Notes, err = f.checkDown(ctx, m, node, t, waitingFor(waits, node), r.Force)
+		response.Notes, err = f.checkDown(ctx, m, node, t, waitingForAnyDisk(waits, node), r.Force)
 	}
 	if err != nil {
 		return nil, err
@@ -125,6 +126,16 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, node *clusterpb.N
 
 func seats(replicas []uint64, node *clusterpb.Node) bool {
 	return slices.ContainsFunc(replicas, func(replica uint64) bool { return peerOf(replica) == cluster.Peer(node) })
+}
+
+// waitingForAnyDisk is waitingFor with the node's earlier incarnations, which its removal gives up too.
+func waitingForAnyDisk(waits []witness.Wait, node *clusterpb.Node) (waiting []uint64) {
+	for _, wait := range waits {
+		if slices.ContainsFunc(wait.For, func(peer transport.Peer) bool { return peer.Node == node.Id }) {
+			waiting = append(waiting, wait.Group)
+		}
+	}
+	return waiting
 }
 
 // waitingFor returns the groups that wait for a node under rule 8.

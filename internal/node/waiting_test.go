@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/internal/tables/disktest"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/witnesspb"
 )
 
@@ -258,4 +259,24 @@ func TestAnOldImageBesideAnUnmountedDiskAndAStaleOneLosesNoCommit(t *testing.T) 
 	o.expectWait("tiles")
 	o.giveWord()
 	o.commit(o.voters[0])
+}
+
+func TestADeadNodeIsRemovedThoughAGroupWaitsForItsEarlierDisk(t *testing.T) {
+	o := newOutage(t, "abcab")
+	name, disks := o.voters[0], o.end(true, o.voters[:2]...)
+	disks[0].FS = disktest.New()
+	o.run(disks...)
+	record := func() *clusterpb.Node { return o.mapAt(o.nodes[o.voters[2]]).NodeNamed(name) }
+	o.await("the blank disk is admitted", func() bool { return record().GetIncarnation() == 2 })
+	o.end(true, name)
+	o.await("it is marked down", func() bool { return record().GetDown() })
+	o.awaitNamedWait("tiles")
+	o.await("it is removed", func() bool {
+		_, _ = o.client(o.nodes[o.voters[1]]).RemoveNode(t.Context(), name, client.RemoveOptions{})
+		return record() == nil || record().GetRemoved()
+	})
+	o.await("the namespace answers", func() bool {
+		_, err := o.client(o.nodes[o.voters[1]]).GetNamespace(t.Context(), "tiles")
+		return err == nil
+	})
 }
