@@ -67,7 +67,7 @@ func (s *scene) rotFolder() string {
 func (s *scene) rot(node, folder string, harm func(files vfs.FS, path string, data []byte) error) {
 	const maxFiles = 40
 	s.touch(node)
-	s.edit(node, func(m *member) { m.since.rotten = true })
+	s.edit(node, func(m *member) { m.since.rotten, m.since.restarted = true, true }) // It may open its parts anew.
 	files, dir := s.site.Files(node)
 	paths := s.shuffled(listFiles(files, files.PathJoin(dir, folder), folder != "."))
 	left := pick(s.dice, 1, 3, maxFiles)
