@@ -29,7 +29,7 @@ func (s *site) run(ctx context.Context, seed uint64) Result {
 	if err := s.found(ctx); err != nil {
 		return Result{Failure: err.Error()}
 	}
-	played := faults.Run(ctx, s, faults.Config{Seed: seed, For: faultsFor, Load: check.Tiny(), MustRepair: true, Log: s.log})
+	played := faults.Run(ctx, s, faults.Config{Seed: seed, For: faultsFor, Load: s.settings.Load, MustRepair: true, Log: s.log})
 	result := Result{
 		Trace: fmt.Sprintf("%016x", s.trace.hash), Simulated: time.Since(s.trace.began), Faults: played.Faults,
 		Counts: map[string]int{

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/node"
+	"github.com/tidewater-imaging/varve/lab/check"
 )
 
 // settings are what a seed chooses before anything runs.
@@ -15,6 +16,7 @@ type settings struct {
 	BufferBytes int
 	YieldOneIn  int
 	Node        node.Config
+	Load        check.Load
 }
 
 func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -24,7 +26,7 @@ func drawSettings(seed uint64) settings {
 	const ms, second = time.Millisecond, time.Second
 	r := rand.New(rand.NewPCG(seed, 0x5e771265))
 	s := settings{
-		Nodes: oneOf(r, 5, 5, 6, 6, 7), Link: latency(oneOf(r, ms/10, ms/2, 3*ms)), Sync: latency(oneOf(r, ms/3, 2*ms, 8*ms)),
+		Nodes: oneOf(r, 5, 5, 5, 6, 6, 6, 7, 7, 9), Link: latency(oneOf(r, ms/10, ms/2, 3*ms)), Sync: latency(oneOf(r, ms/3, 2*ms, 8*ms)),
 		BufferBytes: oneOf(r, 16<<10, 256<<10, 4<<20), YieldOneIn: oneOf(r, 0, 4, 16, 64),
 		Node: node.Config{
 			Tick: oneOf(r, 50*ms, 100*ms), DownAfter: oneOf(r, 2*second, 3*second), LeaseLife: oneOf(r, 2*second, 4*second),
@@ -34,6 +36,23 @@ func drawSettings(seed uint64) settings {
 			CompareEvery: oneOf(r, 5*second, 20*second), MaxLogBytes: oneOf[int64](r, 256<<10, 256<<10, 1<<20, 8<<20),
 		},
 	}
-	s.Zones = oneOf(r, 1, 3, s.Nodes)
+	s.Zones, s.Load = oneOf(r, 1, 3, s.Nodes), drawLoad(r)
 	return s
+}
+
+// drawLoad varies the tiny load, so that the seeds between them have every kind of namespace and of job.
+func drawLoad(r *rand.Rand) check.Load {
+	load := check.Tiny()
+	for i := range load.Namespaces {
+		ns := &load.Namespaces[i]
+		ns.Replicas, ns.Rest = oneOf[uint32](r, 3, 3, 3, 5), oneOf(r, ns.Rest, ns.Rest, ns.Rest/3)
+		ns.Jobs.Watchers = oneOf(r, 0, 0, 1)
+		if ns.KeepVersions > 0 {
+			ns.Protection, ns.KeepVersions = oneOf(r, "erasure", "auto", "auto", "replicated"), oneOf[uint64](r, 1, 3, 10)
+			ns.Jobs.Sheaves = oneOf(r, 0, 0, 0, 0, 0, 0, 0, 1)
+		} else {
+			ns.Jobs.Transactions = oneOf(r, 0, 1)
+		}
+	}
+	return load
 }
