@@ -42,7 +42,7 @@ func catalogue(traits Traits) []entry {
 		{"lose-replies", "links", 3, loseReplies},
 		{"hold-replies", "links", 2, holdReplies},
 
-		{"late-commit", "races", 2, lateCommit},
+		{"late-commit", "races", 3, lateCommit},
 		{"store-lost-before-commit", "races", 3, loseStoreBeforeCommit},
 		{"store-cut-from-group", "races", 1, cutStoresFromGroup},
 

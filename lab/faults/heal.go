@@ -80,6 +80,7 @@ func (n *nemesis) attend(ctx context.Context) {
 		if len(nodes) == 0 || len(n.where(func(m *member) bool { return m.since.lostShards })) == 0 {
 			continue
 		}
+		n.revive(operator, nodes...)
 		status, err := n.status(nodes[turn%len(nodes)])
 		if err != nil {
 			continue

@@ -29,6 +29,9 @@ type nemesis struct {
 	spare, widest int
 	quota         map[string]int
 
+	// commits are the scenes' own calls that are under way.
+	commits sync.WaitGroup
+
 	// mu guards what follows, and every member. It is never held over a wait.
 	mu      sync.Mutex
 	members []*member
@@ -47,8 +50,8 @@ type member struct {
 	// claimed keeps other scenes from its process and its disk.
 	claimed bool
 	disk    rig.Disk
-	// fragile says that it was started on a failing disk, which it may refuse.
-	fragile bool
+	// quit says that it has refused to start on a failing disk.
+	quit bool
 	// leaving, staying and gone are what the next healing must see to: finish a drain, cancel one, or remove a dead node.
 	leaving, staying, gone bool
 	// removing says that `node rm` may have reached it, and retired that it is no member.
@@ -64,6 +67,8 @@ type sinceHealing struct {
 	// rotten says that only a scrub may find the loss, and failed that its disk gave errors, so that it may ask for a restart.
 	rotten, failed bool
 	restarted      bool
+	// fragile says that its disk gave errors when it may have been starting, as a new incarnation too.
+	fragile bool
 }
 
 func (n *nemesis) locked(do func()) {
@@ -171,7 +176,9 @@ func (n *nemesis) start(who string, nodes ...string) {
 		n.say(who, "start %v", nodes)
 	}
 	n.each(nodes, func(node string) error {
-		n.edit(node, func(m *member) { m.running, m.since.restarted, m.fragile = true, true, fails(m.disk) })
+		n.edit(node, func(m *member) {
+			m.running, m.quit, m.since.restarted, m.since.fragile = true, false, true, m.since.fragile || fails(m.disk)
+		})
 		n.noteBack(node)
 		return n.site.Start(node)
 	})
@@ -186,11 +193,21 @@ func (n *nemesis) heedEndings() {
 	for _, e := range n.site.Ended() {
 		m := n.look(e.Node)
 		byDisk := strings.Contains(e.Why, syscall.EIO.Error()) || strings.Contains(e.Why, syscall.ENOSPC.Error())
-		excused := m.removing && strings.Contains(e.Why, "removed") || m.fragile && byDisk
+		excused := m.removing && strings.Contains(e.Why, "removed") || m.since.fragile && byDisk
 		n.say(e.Node, "has ended: %s", e.Why)
 		if e.Panicked || !excused {
 			n.fail(fmt.Errorf("node %s panicked or ended unasked: %s", e.Node, e.Why))
 		}
+		n.edit(e.Node, func(m *member) { m.quit = !m.removing || byDisk })
+	}
+}
+
+// revive starts the nodes that have quit, once their disks are sound.
+func (n *nemesis) revive(who string, nodes ...string) {
+	n.heedEndings()
+	for _, node := range n.where(func(m *member) bool { return m.quit && sound(m) && slices.Contains(nodes, m.Name) }) {
+		n.end(who, byKill, node)
+		n.start(who, node)
 	}
 }
 

@@ -62,6 +62,48 @@ func (s *scene) keptItsVoters() bool {
 	}) == nil
 }
 
+// The jobs' commits fall where they fall. A scene that needs one at a certain moment makes its own, which is recorded like theirs.
+
+// commit puts a file through a gateway, and waits a little for the answer. The call goes on if none comes by then.
+func (s *scene) commit(gateway string, patience time.Duration) {
+	name, answered := s.group, make(chan struct{})
+	if name == root {
+		name = pick(s.dice, s.watch.Namespaces()...)
+	}
+	content := check.Content{Seed: s.Uint64() | 1<<63, Size: 100}
+	s.commits.Go(func() {
+		defer close(answered)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), check.GatewayBound)
+		defer cancel()
+		s.watch.Recorder(name).Put(ctx, s.watch.Direct(gateway), "probe", content, "")
+	})
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-answered:
+	case <-timer.C:
+	}
+}
+
+// acknowledge returns in the moment in which a commit is acknowledged, if the group can make one soon.
+func (s *scene) acknowledge() {
+	s.say(s.name, "commit through %s", s.voters[0])
+	s.commit(s.voters[0], 10*s.Tick)
+}
+
+// launch begins a commit through each gateway. `obstruct` is to hold them up, once the gateways have leases.
+func (s *scene) launch(gateways []string, obstruct func()) {
+	for _, gateway := range gateways {
+		s.commit(gateway, 4*s.Tick)
+	}
+	obstruct()
+	s.say(s.name, "begin commits through %v", gateways)
+	for _, gateway := range gateways {
+		s.commit(gateway, 0)
+	}
+	s.sleep(2 * s.Tick)
+}
+
 func (n *nemesis) awaitWhole() {
 	if n.ctx.Err() == nil {
 		n.must(n.watch.AwaitWhole(n.ctx))

@@ -57,6 +57,7 @@ func Run(ctx context.Context, site Site, config Config) *Result {
 		}
 	})
 	n.play(plan, config)
+	n.commits.Wait()
 	n.result.Played = n.watch.Now()
 	n.finish(ctx, config)
 	stopWatching()

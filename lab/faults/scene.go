@@ -32,6 +32,7 @@ func (s *scene) close() {
 	for _, undo := range slices.Backward(s.undo) {
 		undo()
 	}
+	s.revive(s.name, s.claims...)
 	s.start(s.name, s.claims...)
 	for _, node := range s.claims {
 		s.edit(node, func(m *member) { m.claimed = false })
@@ -196,7 +197,10 @@ func (s *scene) cut() rig.Link {
 func (s *scene) ail(node string, disk rig.Disk) (cure func()) {
 	set := func(disk rig.Disk) {
 		s.say(s.name, "disk of %s: %s", node, describe(disk))
-		s.edit(node, func(m *member) { m.disk, m.since.failed = disk, m.since.failed || fails(disk) })
+		s.edit(node, func(m *member) {
+			m.disk, m.since.failed = disk, m.since.failed || fails(disk)
+			m.since.fragile = m.since.fragile || fails(disk) && m.since.restarted
+		})
 		s.must(s.site.SetDisk(node, disk))
 	}
 	s.touch(node)

@@ -79,7 +79,8 @@ func forgetfulVoter(s *scene) {
 	rest := without(s.voters, node)
 	keepers, behind := rest[:s.majority()-1], rest[s.majority()-1:]
 	rejoin := s.split(behind, append([]string{node}, keepers...), rig.Link{Refused: true})
-	s.sleep(s.between(4*s.Tick, min(s.DownAfter/2, 30*s.Tick)))
+	s.sleep(s.between(0, min(s.DownAfter/2, 20*s.Tick)))
+	s.acknowledge()
 	if claimed := s.claim(len(keepers), keepers); len(claimed) == len(keepers) && s.oneIn(3) {
 		s.down(s.crash(), keepers...)
 	} else {
@@ -106,6 +107,7 @@ func restartAllAndLoseOne(s *scene) {
 		change = s.restore
 	}
 	nodes := s.claimAll()
+	s.acknowledge()
 	s.down(s.anyEnding(), nodes...)
 	change(node)
 	s.upInAnyOrder(nodes)

@@ -29,7 +29,7 @@ func isolateVoters(s *scene) {
 func partition(s *scene) {
 	nodes := s.aim()
 	side := append(nodes[:1:1], s.shuffled(nodes[1:])[:1+s.IntN(len(nodes)/2)]...)
-	if zone := s.look(nodes[0]).Zone; s.oneIn(3) {
+	if zone := s.look(nodes[0]).Zone; s.oneIn(3) && len(s.quota) > 1 {
 		side = s.where(func(m *member) bool { return present(m) && m.Zone == zone })
 	}
 	rest := s.others(side...)
@@ -97,7 +97,8 @@ func loseReplies(s *scene) {
 
 // holdReplies lets a group commit what gateways do not hear of. Its leader may then crash, so that they ask another.
 func holdReplies(s *scene) {
-	heal := s.oneWay(s.voters, s.others(s.voters...), rig.Link{Cut: true})
+	var heal func()
+	s.launch(s.outsiders(2), func() { heal = s.oneWay(s.voters, s.others(s.voters...), rig.Link{Cut: true}) })
 	s.sleep(pick(s.dice, s.blink, s.election, s.markedDown)())
 	if s.oneIn(2) {
 		s.down(s.crash(), s.claim(1, s.voters)...)
@@ -116,7 +117,8 @@ func (s *scene) outsiders(count int) []string {
 // They still reach the other stores, and the commits that they made meanwhile arrive in the end.
 func lateCommit(s *scene) {
 	gateways, length := s.outsiders(1+s.IntN(4)), s.pastLeases()
-	s.oneWay(gateways, s.voters, pick(s.dice, rig.Link{Cut: true}, rig.Link{Delay: length}))
+	held, link := pick(s.dice, s.voters, s.voters[:1]), pick(s.dice, rig.Link{Cut: true}, rig.Link{Delay: length})
+	s.launch(gateways, func() { s.oneWay(gateways, held, link) })
 	s.sleep(length)
 	// Their commits are on the way, and must arrive before the next scene changes the group.
 	s.undo = append([]func(){func() { s.sleep(s.election()) }}, s.undo...)
@@ -141,7 +143,8 @@ func loseStoreBeforeCommit(s *scene) {
 	if len(gateways) == 0 {
 		gateways = without(nodes, store)
 	}
-	heal := s.oneWay(gateways, pick(s.dice, s.voters[:min(1, len(s.voters))], s.voters), rig.Link{Cut: true})
+	var heal func()
+	s.launch(gateways[:min(3, len(gateways))], func() { heal = s.oneWay(gateways, pick(s.dice, s.voters[:1], s.voters), rig.Link{Cut: true}) })
 	s.sleep(s.blink())
 	s.down(s.crash(), store)
 	if wipe {

@@ -42,6 +42,7 @@ func (s *scene) restartMajority(how ending) {
 		heal = s.split(without(s.voters, nodes...), nodes, rig.Link{Refused: true})
 		s.sleep(s.blink())
 	}
+	s.acknowledge()
 	s.down(how, nodes...)
 	heal()
 	s.holdRefusing(s.anyLength(), nodes, s.others(nodes...))
@@ -53,6 +54,7 @@ func powerAll(s *scene)   { s.restartAll(byPowerOff) }
 
 func (s *scene) restartAll(how ending) {
 	nodes := s.claimAll()
+	s.acknowledge()
 	s.down(how, nodes...)
 	s.sleep(s.blink())
 	s.upInAnyOrder(nodes)
@@ -113,9 +115,13 @@ func pauseOne(s *scene) {
 
 // pausePastLeases wakes gateways that hold receipts, and leaders that hold plans, under leases that have long ended.
 func pausePastLeases(s *scene) {
-	nodes := s.claim(1+s.IntN(2), s.aim())
+	nodes, heal := s.claim(1+s.IntN(2), s.aim()), func() {}
+	if s.oneIn(2) {
+		// They have sent their shards, and find the receipts when they wake.
+		s.launch(nodes, func() { heal = s.oneWay(s.others(nodes...), nodes, rig.Link{Cut: true}) })
+	}
 	s.freeze(nodes...)
-	if len(nodes) == 1 {
+	if heal(); len(nodes) == 1 {
 		s.holdCarryingOn(s.pastLeases(), nodes...)
 		return
 	}
