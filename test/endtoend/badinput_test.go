@@ -165,7 +165,7 @@ func TestABodyThatIsCutShortOrFailsItsChecksumPublishesNothing(t *testing.T) {
 	wantRefused("a file of 2^64 bytes", head.Part(&varvepb.PublishPart{Part: &varvepb.PublishPart_DataBytes{DataBytes: 1<<64 - 1}}).Commit())
 
 	// The large body has a whole block on the stores by the time that its fault shows.
-	for _, size := range []int{1000, fullBlock + mib} {
+	for _, size := range []int{1000, scene.FullBlock + mib} {
 		data := scene.Content("cut", size)
 		sum := fmt.Sprintf("%x", sha256.Sum256(data[1:]))
 		wantInvalid(t, "a PUT with a wrong hash", scene.Send(t, http.MethodPut, b.api+"files/tiles/a", data, varvepb.HeaderSHA256, sum))

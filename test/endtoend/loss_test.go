@@ -70,7 +70,7 @@ func (s stripe) wantRefused(t *testing.T, code string) {
 }
 
 func TestABlockReadsWithThreeOfItsStoresKilled(t *testing.T) {
-	s := newStripe(t, fullBlock)
+	s := newStripe(t, scene.FullBlock)
 	for _, shards := range [][3]int{{0, 1, 2}, {3, 4, 5}, {6, 7, 8}, {0, 5, 8}, {1, 3, 6}, {2, 6, 7}} {
 		lost := []string{s.holders[shards[0]], s.holders[shards[1]], s.holders[shards[2]]}
 		t.Logf("losing shards %v on %v", shards, lost)
@@ -82,7 +82,7 @@ func TestABlockReadsWithThreeOfItsStoresKilled(t *testing.T) {
 		}
 		scene.WantFile(t, s.client, file, s.data)
 		for shard := range 6 {
-			scene.WantRange(t, s.client, file, s.data, max(0, shard*fullShard-1000), 2000)
+			scene.WantRange(t, s.client, file, s.data, max(0, shard*scene.FullShard-1000), 2000)
 		}
 		scene.Revive(t, s.Cluster, lost...)
 		scene.AwaitServing(t, s.client, "tiles")
@@ -121,7 +121,7 @@ func TestEveryThreeShardsOfNineCanBeLostAndNoFour(t *testing.T) {
 }
 
 func TestWithFourStoresKilledABlockIsUnavailableUntilOneReturns(t *testing.T) {
-	s := newStripe(t, fullBlock)
+	s := newStripe(t, scene.FullBlock)
 	lost := scene.Expendable(t, s.Cluster, s.holders, 4, s.replicas, scene.Status(t, s.client).RootReplicas)
 	s.Kill(lost...)
 	// The shards are still on their disks, so to call the file damaged would be false.
@@ -135,7 +135,7 @@ func TestWithFourStoresKilledABlockIsUnavailableUntilOneReturns(t *testing.T) {
 }
 
 func TestWithFourDisksWipedABlockIsDamaged(t *testing.T) {
-	s := newStripe(t, fullBlock)
+	s := newStripe(t, scene.FullBlock)
 	lost := scene.Expendable(t, s.Cluster, s.holders, 4, s.replicas, scene.Status(t, s.client).RootReplicas)
 	s.Kill(lost...)
 	s.Wipe(lost...)

@@ -9,62 +9,10 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/transport"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
-
-const kindGetShard = transport.KindStore + 1
-
-// newTappedScene has ten nodes, of which none is ever marked down, or the gate could refuse a shard for that alone.
-func newTappedScene(t *testing.T, flags ...string) *scene.Scene {
-	t.Helper()
-	cluster := scene.Start(t, 10, scene.Hasty(append(flags, "--down-after", "1h")...)...)
-	cluster.Tap()
-	return scene.On(t, cluster, client.CreateOptions{})
-}
-
-// frozenUpload has all its shards on the stores and lacks only its commit, and its gateway is frozen. It returns
-// the shards on other nodes.
-//
-// That the shards are on the disks is not enough: until its roll call is answered the gateway has the bytes, and
-// would send them again.
-func frozenUpload(s *scene.Scene, path string, data []byte, shards int) (elsewhere []harness.Shard, thaw func() scene.Reply) {
-	s.T.Helper()
-	rollCall := s.Watch(s.T, harness.Answers, func(m harness.Message) bool { return m.From == s.Gateway && m.Kind == kindGetShard })
-	var release func() scene.Reply
-	all := s.Stored(shards, func() {
-		release = s.Withhold("publish/tiles", scene.PublishBody{}.File(path, data).Commit())
-		harness.Eventually(s.T, "the stores to answer the roll call", func() error {
-			answered := map[string]bool{}
-			for _, m := range rollCall.Caught() {
-				answered[m.To] = true
-			}
-			// One shard may be the gateway's own, and no tap sees that answer.
-			return unless(len(answered) >= shards-1, "%d have", len(answered))
-		})
-	})
-	s.Pause(s.Gateway)
-	return slices.DeleteFunc(all, func(shard harness.Shard) bool { return shard.Node == s.Gateway }), func() scene.Reply {
-		s.Resume(s.Gateway)
-		return release()
-	}
-}
-
-func TestACommitWhoseLeaseEndedAndWhoseShardsWerePurgedPublishesNothing(t *testing.T) {
-	s := newTappedScene(t)
-	data := scene.Content("late", 2*mib)
-	shards, thaw := frozenUpload(s, "late", data, 9)
-	s.AwaitPurged(shards)
-
-	scene.WantCode(t, "the commit", thaw().Failure(), client.Unavailable)
-	scene.WantTree(t, s.C, "tiles", 0)
-	s.AwaitMap()
-	scene.Put(t, s.Client(s.Gateway), "tiles/late", data)
-	scene.WantFile(t, s.C, "tiles/late", data)
-	s.WantClean()
-}
 
 // With two stores paused the write lacks its ninth receipt, so the gateway still has the bytes when it is frozen.
 func TestAWriteWhoseShardsWerePurgedUnderItPublishesOnlyNewOnes(t *testing.T) {
@@ -95,47 +43,6 @@ func TestAWriteWhoseShardsWerePurgedUnderItPublishesOnlyNewOnes(t *testing.T) {
 		scene.WantFile(t, s.C, "tiles/late", data)
 	}
 	s.WantClean()
-}
-
-// The shards can still be read, so only the gate keeps them out of a version.
-func TestACommitWhoseLeaseEndedDoesNotPublishShardsThatLieInTheTrash(t *testing.T) {
-	s := newTappedScene(t, "--trash-for", "1h")
-	data := scene.Content("late", 2*mib)
-	shards, thaw := frozenUpload(s, "late", data, 9)
-	s.AwaitTrashed(shards)
-
-	err := thaw().Failure()
-	s.RestartAll(scene.Hasty()...)
-	s.AwaitPurged(shards)
-	if err == nil {
-		scene.WantTree(t, s.C, "tiles", 1, "late")
-		scene.WantFile(t, s.C, "tiles/late", data)
-	} else {
-		t.Logf("the gateway did not store the bytes again: %v", err)
-		scene.WantCode(t, "the commit", err, client.Unavailable)
-		scene.WantTree(t, s.C, "tiles", 0)
-	}
-	s.WantClean()
-}
-
-func TestASlowUploadKeepsItsLeaseWhileOtherGarbageGoes(t *testing.T) {
-	s := scene.New(t, 4, scene.Keeping(1), scene.Hasty()...)
-	data := scene.Content("slow", 2*mib)
-	var release func() scene.Reply
-	uploaded := s.Stored(3, func() { release = s.Withhold("publish/tiles", scene.PublishBody{}.File("slow", data).Commit()) })
-	s.C = s.Client(s.Names(s.Gateway)...)
-	for began := time.Now(); time.Since(began) < 3*scene.LeaseLife; {
-		s.Collect()
-	}
-	s.WantKept(uploaded)
-	must(t, release().Failure())
-	shards := s.Layout("", "slow")
-	if shards[0].Name.Lease != uploaded[0].Name.Lease {
-		t.Errorf("the bytes had to be stored again: as %v, after %v", shards, uploaded)
-	}
-	s.Collect()
-	s.WantKept(shards)
-	scene.WantFile(t, s.C, "tiles/slow", data)
 }
 
 func TestACommitThatArrivesAfterItsTransactionExpiredSaysSoAndPublishesNothing(t *testing.T) {

@@ -7,40 +7,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
-
-// The files are younger than the transaction's base, so that nothing but its own writes keeps their blocks.
-func TestCollectionSparesBlocksThatOnlyAnOpenTransactionNames(t *testing.T) {
-	s := scene.New(t, 4, client.Settings{}, scene.Hasty()...)
-	txn, data := s.Begin(scene.LongTTL), func(name string) []byte { return scene.Content(name, 100*kib) }
-	source, copied := s.Place("old/copied", data("copied"))
-	_, skipped := s.Place("old/skipped", data("skipped"))
-	_, unwanted := s.Place("old/unwanted", data("unwanted"))
-	s.Place("old/sent-again", data("sent-again"))
-	last := s.Commit(scene.Deletion("old/"))
-
-	s.Write(txn, scene.Copying("old/copied", client.VersionRef(source), "copied"))
-	s.PublishKnown("tiles@"+txn, "skipped", data("skipped"))
-	s.Write(txn, scene.InlinePut("sent-again", data("sent-again")), scene.InlinePut("new", data("new")))
-	uploaded := s.Layout(txn, "new")
-	s.Keep(1)
-	s.AwaitExpired(last - 1)
-	s.AwaitPurged(unwanted)
-	s.Collect()
-	s.WantClean()
-
-	s.End(txn)
-	s.Collect()
-	for _, name := range []string{"copied", "skipped", "sent-again", "new"} {
-		scene.WantFile(t, s.C, "tiles/"+name, data(name))
-	}
-	for _, shards := range [][]harness.Shard{copied, skipped, uploaded} {
-		s.WantKept(shards)
-	}
-	s.WantClean()
-}
 
 func TestCollectionSparesDeadBlocksThatACopyOrASkippedUploadHasJustRevived(t *testing.T) {
 	s := scene.New(t, 4, client.Settings{}, scene.Hasty()...)
@@ -121,50 +89,5 @@ func TestAShardThatIsWronglyOrderedErasedComesBackFromTheTrash(t *testing.T) {
 	s.AwaitTrashed(shards)
 	scene.WantFile(t, s.C, "tiles/kept", []byte("kept"))
 	s.AwaitShards(shards, "restored", func(trashed, there bool) bool { return there && !trashed })
-	s.WantClean()
-}
-
-// With three nodes, the old shards and the new lie on the very same disks.
-func TestALateEraseDoesNotTouchANewUploadOfTheSameBytes(t *testing.T) {
-	s := scene.New(t, 3, client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}, scene.Hasty("--trash-for", "1h")...)
-	small, large := scene.Content("small", 10*kib), scene.Content("large", 2*mib)
-	_, oldSmall := s.Place("old/small", small)
-	_, oldLarge := s.Place("old/large", large)
-	old := append(oldSmall, oldLarge...)
-	s.Commit(scene.Deletion("old/"))
-	s.AwaitTrashed(old)
-	if s.Found(small) || s.Found(large) {
-		t.Fatal("a block that lies in the trash is offered for reuse")
-	}
-
-	_, newSmall := s.Place("small", small)
-	_, newLarge := s.Place("large", large)
-	s.AwaitTrashed(old)
-	s.RestartAll(scene.Hasty()...)
-	s.OrderErased(old)
-	s.AwaitPurged(old)
-	s.OrderErased(old)
-	s.Collect()
-	s.WantKept(append(newSmall, newLarge...))
-	scene.WantFile(t, s.C, "tiles/small", small)
-	scene.WantFile(t, s.C, "tiles/large", large)
-	s.WantClean()
-}
-
-func TestAnEraseBetweenAnUploadAndItsCommitDoesNotTouchIt(t *testing.T) {
-	s := scene.New(t, 3, client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}, scene.Hasty()...)
-	data := scene.Content("twice", 2*mib)
-	_, old := s.Place("old", data)
-	var release func() scene.Reply
-	s.AwaitLeaseEnded(old)
-	s.Stored(3, func() { release = s.Withhold("publish/tiles", scene.PublishBody{}.File("new", data).Commit()) })
-	s.Commit(scene.Deletion("old"))
-	s.AwaitPurged(old)
-
-	must(t, release().Failure())
-	again := s.Layout("", "new")
-	s.Collect()
-	s.WantKept(again)
-	scene.WantFile(t, s.C, "tiles/new", data)
 	s.WantClean()
 }

@@ -26,6 +26,13 @@ const (
 	NoRepair = "--repair-budget=1"
 )
 
+const (
+	// FullBlock is the default block size.
+	FullBlock = 64 << 20
+	// FullShard is a little less than the file of one of a full block's nine shards.
+	FullShard = FullBlock / 6
+)
+
 func Start(t *testing.T, nodes int, serveArgs ...string) *harness.Cluster {
 	t.Helper()
 	t.Parallel()

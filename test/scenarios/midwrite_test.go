@@ -1,4 +1,4 @@
-package endtoend
+package scenarios
 
 import (
 	"fmt"
@@ -12,13 +12,15 @@ import (
 	"github.com/tidewater-imaging/varve/test/scene"
 )
 
-const (
-	fullBlock = 64 * mib
-	// fullShard is a little less than the file of one of a full block's nine shards.
-	fullShard = fullBlock / 6
-	// blankBytes is the most that a quiet store's other temporary files hold.
-	blankBytes = 2 * mib
-)
+// A writer uploads a 64 MiB block, and two of the chosen stores die while each holds a part of its shard.
+func TestTwoStoresDieBeforeAFullBlockIsCoded(t *testing.T) {
+	t.Parallel()
+	t.Run("with substitutes it ends with nine shards on living nodes", midwriteWithSubstitutes)
+	t.Run("with none it shows nothing", midwriteWithoutSubstitutes)
+}
+
+// blankBytes is the most that a quiet store's other temporary files hold.
+const blankBytes = 2 * mib
 
 // ambush is a publish of a full block and a small file, two of whose stores were killed while each held a part of
 // its shard.
@@ -38,7 +40,7 @@ func ambushPublish(t *testing.T, cluster *harness.Cluster, namespace, gateway st
 	c := cluster.Client(gateway)
 	for attempt := range 10 {
 		a := ambush{folder: fmt.Sprintf("try%d/", attempt), head: scene.Describe(t, c, namespace).Head}
-		a.data = scene.Content(a.folder, fullBlock)
+		a.data = scene.Content(a.folder, scene.FullBlock)
 		done := make(chan error, 1)
 		go func() {
 			_, err := c.Publish(t.Context(), namespace, []client.Change{
@@ -87,12 +89,12 @@ func receiving(cluster *harness.Cluster, stores []string) []string {
 	return slices.DeleteFunc(slices.Clone(stores), func(store string) bool {
 		return !slices.ContainsFunc(scene.StoreFiles(cluster, store, "temp"), func(path string) bool {
 			info, err := os.Stat(path)
-			return err == nil && info.Size() > blankBytes && info.Size() < fullShard
+			return err == nil && info.Size() > blankBytes && info.Size() < scene.FullShard
 		})
 	})
 }
 
-func TestAPublishThatLosesTwoStoresInMidBlockEndsWithNineShardsOnLivingNodes(t *testing.T) {
+func midwriteWithSubstitutes(t *testing.T) {
 	cluster := scene.Start(t, 12, scene.NoRepair)
 	c := cluster.Client()
 	ns := scene.Create(t, c, "tiles", client.CreateOptions{Replicas: 5})
@@ -119,7 +121,7 @@ func TestAPublishThatLosesTwoStoresInMidBlockEndsWithNineShardsOnLivingNodes(t *
 	scene.WantFile(t, c, file, a.data)
 }
 
-func TestAPublishThatLosesTwoStoresInMidBlockAndHasNoSubstitutesShowsNothing(t *testing.T) {
+func midwriteWithoutSubstitutes(t *testing.T) {
 	cluster := scene.Start(t, 10, scene.NoRepair)
 	c := cluster.Client()
 	scene.Create(t, c, "tiles", client.CreateOptions{Replicas: 5})

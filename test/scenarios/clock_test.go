@@ -1,4 +1,4 @@
-package endtoend
+package scenarios
 
 import (
 	"fmt"
@@ -102,7 +102,8 @@ func (p *perishables) finish() {
 	p.WantClean()
 }
 
-func TestAWallClockThatIsAYearOffExpiresNothingEarlyAndAppliesNothingTwice(t *testing.T) {
+// A wall clock is a year off, alone or with all the others. Nothing may expire early, and nothing be applied twice.
+func TestClockSkewMakesTheCollectorDeleteNothing(t *testing.T) {
 	t.Parallel()
 	binary := harness.BuildWithShiftableClock(t)
 	for _, role := range []string{"leader", "gateway"} {

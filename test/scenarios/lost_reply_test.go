@@ -1,4 +1,4 @@
-package endtoend
+package scenarios
 
 import (
 	"errors"
@@ -17,6 +17,14 @@ import (
 	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
+
+// A write is applied, its reply is lost and its leader dies. The retry must hear of the success, not of a conflict with it.
+func TestARetryAfterALostReplyDoesNotConflictWithItself(t *testing.T) {
+	t.Parallel()
+	t.Run("the client's own retry", retryByTheClient)
+	t.Run("by request ID", retryByRequestID)
+	t.Run("by idempotency key", retryByKey)
+}
 
 // lossy stands before some gateways. It lets the first successful write through, kills the leader that applied it,
 // and loses the reply. From then on that gateway is cut off.
@@ -91,7 +99,7 @@ func (l *lossy) wantFaults(t *testing.T) {
 	}
 }
 
-func TestTheClientAppliesOnceAWriteWhoseReplyIsLostAcrossAChangeOfLeader(t *testing.T) {
+func retryByTheClient(t *testing.T) {
 	t.Parallel()
 	data := scene.Content("tile", 300*kib)
 	one := func(change client.Change) func(*testing.T, *client.Client) (client.Outcome, error) {
@@ -130,7 +138,7 @@ func TestTheClientAppliesOnceAWriteWhoseReplyIsLostAcrossAChangeOfLeader(t *test
 	}
 }
 
-func TestARequestIDAppliesOnceThroughAnotherGatewayAndLeader(t *testing.T) {
+func retryByRequestID(t *testing.T) {
 	l := newLossy(t)
 	c := l.cluster.Client()
 	request := scene.CommitOf("tiles", scene.NewRequestID(t, l.endpoints[0], "tiles", "first"), scene.InlinePut("a", []byte("first")))
@@ -163,7 +171,7 @@ func TestARequestIDAppliesOnceThroughAnotherGatewayAndLeader(t *testing.T) {
 	scene.WantFile(t, c, "tiles/a", []byte("second"))
 }
 
-func TestAnIdempotencyKeyAppliesOnceThroughAnotherGatewayAndLeader(t *testing.T) {
+func retryByKey(t *testing.T) {
 	l := newLossy(t)
 	cluster, c, local := l.cluster, l.cluster.Client(), scene.LocalFile(t, "result", 2*mib)
 	job := func(endpoint string, more ...string) harness.Result {

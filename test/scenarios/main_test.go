@@ -1,0 +1,100 @@
+package scenarios
+
+import (
+	"crypto/rand"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/transport"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
+)
+
+const (
+	kib = 1 << 10
+	mib = 1 << 20
+
+	// Every test runs a cluster of its own.
+	coresPerTest   = 6
+	maxTestsAtOnce = 5
+)
+
+// The kinds of messages that traps look for.
+const (
+	kindPutShard = transport.KindStore
+	kindGetShard = transport.KindStore + 1
+	kindGetMany  = transport.KindStore + 5
+	kindLacks    = transport.KindStore + 8
+	kindPropose  = transport.KindMeta
+	kindRebuild  = transport.KindRepair
+)
+
+// keepTrash leaves a shard that was wrongly condemned where a test sees it. Else a second word would soon restore it.
+const keepTrash = "--trash-for=1h"
+
+func TestMain(m *testing.M) {
+	// The command line is parsed later, so -parallel still has the last word.
+	if err := flag.Set("test.parallel", strconv.Itoa(min(maxTestsAtOnce, 1+runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+		panic(err)
+	}
+	os.Exit(harness.Main(m))
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func unless(ok bool, format string, args ...any) error {
+	if ok {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+// tapped is a scene in which traps can be set. That takes a restart, after which even a new namespace's replicas may be
+// on probation. It returns once all have been made and none is, or the first fault could make the group wait (rule 8).
+func tapped(t *testing.T, nodes int, options client.CreateOptions, flags ...string) *scene.Scene {
+	t.Helper()
+	cluster := scene.Start(t, nodes, scene.Hasty(flags...)...)
+	cluster.Tap()
+	s := scene.On(t, cluster, options)
+	for _, replica := range s.Tiles.Replicas {
+		harness.Eventually(t, replica+" to serve", func() error {
+			_, err := s.Peer.Ask(replica, s.Tiles.ID, &pb.Query{Ref: client.VersionRef(0), Op: &pb.Query_List{List: &pb.List{}}})
+			return err
+		})
+	}
+	scene.Revive(t, cluster)
+	return s
+}
+
+func awaitCaught(t *testing.T, trap *harness.Trap, what string) {
+	t.Helper()
+	harness.Eventually(t, what, func() error { return unless(len(trap.Caught()) > 0, "the trap is empty") })
+}
+
+// condemn is Collect for nodes that keep their trash.
+func condemn(s *scene.Scene) {
+	s.T.Helper()
+	_, shards := s.Place("canary", []byte(rand.Text()))
+	s.Commit(scene.Deletion("canary"))
+	s.AwaitTrashed(shards)
+}
+
+func wantCommit(t *testing.T, result harness.Result, version uint64, replayed bool) {
+	t.Helper()
+	var got map[string]any
+	result.JSON(t, &got)
+	if got["version"] != float64(version) || got["replayed"] != replayed {
+		t.Fatalf("want version %d and replayed %v, but %v", version, replayed, result)
+	}
+}
