@@ -51,6 +51,7 @@ All were the new tests' own mistakes.
   which leaves them on probation. It no longer restarts them.
 - A group of five with two cut off had no leader. Its namespace had been made just after a restart, so a third replica was on probation, as rule 8 wants.
   Repeating that set-up 240 times gave three such waits, each with a replica on probation on the larger side. Tapped scenes now wait for probation to end.
+- The test of lost power first gave `init` three endpoints, where it takes one.
 - The re-coding test once had a copy on a store that it killed, since no trap sees what a gateway sends to itself.
 
 ## Two findings from a recorded run
