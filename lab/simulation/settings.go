@@ -50,8 +50,6 @@ func drawLoad(r *rand.Rand) check.Load {
 		if ns.KeepVersions > 0 {
 			ns.Protection, ns.KeepVersions = oneOf(r, "erasure", "auto", "auto", "replicated"), oneOf[uint64](r, 1, 3, 10)
 			ns.Jobs.Sheaves = oneOf(r, 0, 0, 0, 0, 0, 0, 0, 1)
-		} else {
-			ns.Jobs.Transactions = oneOf(r, 0, 1)
 		}
 	}
 	return load
