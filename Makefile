@@ -67,7 +67,7 @@ fuzz:
 MINUTES ?= 2.5
 faults: SEEDS = 50
 faults: build
-	CGO_ENABLED=0 bin/varve-lab faults --first $(FIRST) --seeds $(SEEDS) --minutes $(MINUTES) --at-once $(JOBS) $(FLAGS)
+	CGO_ENABLED=$(if $(findstring --race,$(FLAGS)),1,0) bin/varve-lab faults --first $(FIRST) --seeds $(SEEDS) --minutes $(MINUTES) --at-once $(JOBS) $(FLAGS)
 
 # Whole clusters on simulated time, network and disks, one for each seed and JOBS at once. A failure prints the command that
 # replays it. REPLAYS runs each seed so often again and compares the traces. OVERLAY is a file as for `go build -overlay`.
