@@ -117,9 +117,13 @@ func (r report) addGroups() {
 			node := r.m.Current(peerOf(replica))
 			return node != nil && !node.Down && !r.m.Lost(g.id, consensus.ReplicaID(replica))
 		})
+		// A dismissal is carried out even if the voter has come back.
+		leaving := countFunc(g.replicas, func(replica uint64) bool {
+			return r.m.Seat(g.id, consensus.ReplicaID(replica)).GetStage() == cluster.Leaving
+		})
 		if 2*present <= len(g.replicas) {
 			stopped = append(stopped, g.name)
-		} else if size := int(r.m.Seating(g.id).GetSize()); present < len(g.replicas) || present < size && size <= hosts {
+		} else if size := int(r.m.Seating(g.id).GetSize()); present < len(g.replicas) || present-leaving < size && size <= hosts {
 			short = append(short, g.name)
 		}
 	}
