@@ -10,7 +10,7 @@ Six were there already, and moved from `test/endtoend` with their checks unchang
 - Replies were lost, but nobody cleaned up afterwards.
 - Re-coding lost its worker or its leader at each step, but its shards always arrived, which is just what they did not do for SeaweedFS.
 - No store ever started with every replica out of reach, which is MinIO's case.
-- Logs were damaged one at a time, never on two of the only three replicas that had a commit. No test cut the power to whole nodes.
+- Logs were damaged one at a time, never on two of the only three replicas that had a commit. Whole nodes lost unsynced writes only in tests of probation.
 
 ## Each with its bug put in
 
