@@ -31,6 +31,8 @@ type twins struct {
 	maker        rig
 	transactions []string
 	log          [][]byte
+	// toldMended is set once a command has said that all packs are mended, which the log must take on trust.
+	toldMended bool
 }
 
 func newTwins(t *testing.T, db *tables.DB) *twins {
@@ -76,6 +78,9 @@ func (w *twins) apply(command []byte) *pb.Result {
 	var results [2]*pb.Result
 	entry, headBefore := w.entry(command), w.machines[0].header.Head
 	w.log = append(w.log, command)
+	if decoded := new(pb.Command); decoded.UnmarshalVT(command) == nil {
+		w.toldMended = w.toldMended || decoded.GetMended().GetTroubleIndex() > w.machines[0].header.MendedIndex
+	}
 	w.reopen(1)
 	for i, m := range w.machines {
 		results[i] = m.Apply(w.batches[i], w.maker.index, entry)
@@ -123,7 +128,9 @@ func (w *twins) play(s *fuzztest.Script) {
 
 func (w *twins) audit() {
 	// That a shard was reported is true of the disks, and no fault of the rows.
-	reported := func(fault string) bool { return strings.Contains(fault, "was found missing or corrupt") }
+	reported := func(fault string) bool {
+		return strings.Contains(fault, "was found missing or corrupt") || w.toldMended && strings.Contains(fault, "no repair is queued")
+	}
 	if faults := slices.DeleteFunc(audit.Recount(w.t.Context(), w.rows()), reported); len(faults) > 0 {
 		w.t.Fatalf("the audit finds %q", faults)
 	}

@@ -165,6 +165,21 @@ func chores(ctx context.Context, c *client.Client) []func(round int) {
 	}
 }
 
+// closeSoon lets the next input begin while the nodes stop. They may rightly wait for each other for longer than the ten
+// seconds that the engine gives an input.
+func (y *yard) closeSoon() {
+	closed, overdue := make(chan struct{}), time.AfterFunc(2*patience, func() { panic("the nodes do not stop") })
+	go func() {
+		y.close()
+		overdue.Stop()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+	case <-time.After(time.Second):
+	}
+}
+
 // FuzzPeerAnswers edits, under good checksums, the answers that four nodes give each other while they serve clients,
 // re-code, compare digests and drain one of them. Nothing may panic, and every node must stop when it is asked to. If
 // only the stores lie, no read may give a wrong byte. Timing decides which answer meets which edit, so a failure may not
@@ -179,7 +194,7 @@ func FuzzPeerAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64, users uint16) {
 		l := &liar{random: rand.New(rand.NewPCG(seed, uint64(users)))}
 		y := &yard{wrap: l.tap, busy: true}
-		defer y.close()
+		defer y.closeSoon()
 		y.build(t, client.Stripe{Data: 2, Parity: 1}, "n1", "n2", "n3", "n4")
 		check(t, y.client.DrainNode(t.Context(), "n4"))
 		if users != stores {
