@@ -81,6 +81,10 @@ func (n *nemesis) attend(ctx context.Context) {
 			continue
 		}
 		n.revive(operator, nodes...)
+		// A node that has lost its replicas may not serve until the very wait has ended that is to be seen.
+		if serving := without(nodes, n.where(func(m *member) bool { return m.since.lostReplicas })...); len(serving) > 0 {
+			nodes = serving
+		}
 		status, err := n.status(nodes[turn%len(nodes)])
 		if err != nil {
 			continue

@@ -185,4 +185,6 @@ func (s *scene) failDisk(disk rig.Disk) {
 		s.down(s.crash(), node)
 	}
 	cure()
+	// A disk that failed at the last moment takes a while to show in status, and must not pass for healed before.
+	s.sleep(s.DownAfter)
 }
