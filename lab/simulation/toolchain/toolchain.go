@@ -56,7 +56,7 @@ func edits() []edit {
 		{"runtime/alg.go", "\t\tcpu.X86.HasAES && // AESENC\n", "\t\tfalse &&\n"},
 		{"runtime/alg.go", `GOARCH == "arm64" && cpu.ARM64.HasAES`, "false"},
 		{"runtime/hash64.go", "func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {\n", "§\tif r8(p)>>36 == 0xc000000000>>36 {\n\t\treturn seed\n\t}\n"},
-		{"internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 16384"},
+		{"internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192"},
 		// If collecting garbage emptied the pools, or set a timer to give memory back, it would show.
 		{"runtime/mgcscavenge.go", "func (s *scavengerState) wake() {\n", "§\tif true {\n\t\treturn\n\t}\n"},
 		{"runtime/mgc.go", "\tif poolcleanup != nil {\n", "\tif false {\n"},
