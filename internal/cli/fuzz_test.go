@@ -41,6 +41,12 @@ func FuzzArguments(f *testing.F) {
 		if a, err := parseTarget(text); err == nil && a.Ref != "" && !a.InTransaction() {
 			t.Fatalf("%v may be written", a)
 		}
+		if v, err := parseVersion(text); err == nil && strings.TrimLeft(text, "v0") != strings.TrimLeft(fmt.Sprint(v), "0") {
+			t.Fatalf("it is read as version %d", v)
+		}
+		if a, err := parseFile(text); err == nil && (a.String() != text || isFolder(a.Path)) {
+			t.Fatalf("it is read as the file %+v", a)
+		}
 		if name, err := parseNamespace(text); err == nil && strings.TrimSuffix(strings.TrimPrefix(text, client.Scheme), "/") != name {
 			t.Fatalf("it is read as the namespace %q", name)
 		}

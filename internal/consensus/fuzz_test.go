@@ -26,6 +26,8 @@ type loneHost struct {
 	t   *testing.T
 	fs  vfs.FS
 	net *transport.Net
+	// probation says that the next start is on it.
+	probation bool
 }
 
 func newLoneHost(t *testing.T) *loneHost {
@@ -43,7 +45,8 @@ func (l *loneHost) open() {
 	var err error
 	l.Host, err = Open(Config{
 		FS: l.fs, Dir: "/meta", Net: l.net, Log: slog.New(slog.DiscardHandler), MaxLogBytes: leastMaxLogBytes, Tick: testTick,
-		Open: func(uint64, *tables.Reader) (Machine, error) { return &tally{poison: new(atomic.Uint64)}, nil },
+		Probation: l.probation,
+		Open:      func(uint64, *tables.Reader) (Machine, error) { return &tally{poison: new(atomic.Uint64)}, nil },
 	})
 	must(l.t, err)
 }
@@ -105,16 +108,29 @@ func (l *loneHost) raftSample(kind byte) *consensuspb.Message {
 		m.Nudge = true
 	case 11, 12:
 		m.Probe = &consensuspb.Probe{Nonce: 1, Plea: kind%16 == 12, Members: members, Applied: 1, LastTerm: lastTerm, LastIndex: last}
-	case 13, 14, 15:
-		m.Answer = &consensuspb.Answer{Nonce: 1, Term: m.Term, LastIndex: last, Vouches: true, Members: members}
+	case 13, 14:
+		m.Answer = &consensuspb.Answer{Nonce: l.nonce(), Term: m.Term, LastTerm: lastTerm, LastIndex: last, Vouches: kind%16 == 14, Members: members}
 	}
 	return m
+}
+
+// nonce returns that of the target's probes, if it makes any.
+func (l *loneHost) nonce() uint64 {
+	nonce := make(chan uint64)
+	l.inbox.post(func() {
+		if q := l.replica(targetGroup).inquiry; q != nil {
+			nonce <- q.nonce
+		}
+		close(nonce)
+	})
+	return <-nonce
 }
 
 // FuzzRaftMessages plays a replica's fellows. Raft trusts them, so their lies may stop that replica. But its term must
 // never go back, and the node's other groups, and the log that they share, must come to no harm.
 func FuzzRaftMessages(f *testing.F) {
 	f.Add([]byte{0, 2, 1, 0, 7, 8, 10, 11, 13}, []byte{}, []byte{})
+	f.Add([]byte{0, 15, 2, 18, 13, 29, 0, 15, 2, 14, 2}, []byte{}, []byte{})
 	f.Add([]byte{0, 3, 4}, []byte{}, []byte{1})
 	f.Add([]byte{0, 3, 4, 5, 21, 6, 12, 5, 0}, fuzztest.Encode(&consensuspb.Batch{Format: wireFormat, Ping: true}), []byte{})
 	f.Add([]byte{0}, fuzztest.Encode(&consensuspb.DigestQuery{Format: wireFormat, Group: targetGroup, Replica: uint64(id(1)), Index: 2}), []byte{})
@@ -122,6 +138,11 @@ func FuzzRaftMessages(f *testing.F) {
 		l, term := newLoneHost(t), uint64(0)
 		for s := fuzztest.NewScript(slices.Concat(script, fuzztest.Noise(seed, 40)), 100); s.More(); {
 			kind := s.Byte()
+			if kind%16 == 15 {
+				l.probation = true
+				l.checkRestart()
+				continue
+			}
 			m := l.raftSample(kind)
 			from := ReplicaID(m.From).Peer()
 			for range max(0, int(kind/32)-4) {

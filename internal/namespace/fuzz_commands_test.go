@@ -62,6 +62,10 @@ func stories() [][]byte {
 			doPutMany, 0, 0, doSnapshot, 0, 0, doBegin, 0, 0, doPut, 0, 1, doDeleteFolder, 0, 1, doPutMany, 4, 0, doConfigure, 0, 0, doPut, 0, 0,
 			doWait, 3, 0, doAbort, 0, 1, doDeleteSnapshot, 0, 0, doAdvance, 0, 0, doWait, 3, 0,
 		},
+		{ // A key is replayed, and a landing meets a conflict.
+			doPutMany, 0, 129, doPutMany, 0, 129, doBegin, 0, 0, doPutMany, 1, 1, doPutMany, 2, 1, doDeleteFolder, 0, 1, doAdvance, 0, 0,
+			doAdvance, 0, 0, doAdvance, 0, 0, doPutMany, 3, 0, doCommit, 0, 1, doAdvance, 0, 0, doAdvance, 0, 0,
+		},
 		{doPut, 0, 0, doSeal, 0, 0, doPut, 1, 0},
 	}
 }

@@ -165,21 +165,6 @@ func chores(ctx context.Context, c *client.Client) []func(round int) {
 	}
 }
 
-// closeSoon lets the next input begin while the nodes stop. They may rightly wait for each other for longer than the ten
-// seconds that the engine gives an input.
-func (y *yard) closeSoon() {
-	closed, overdue := make(chan struct{}), time.AfterFunc(2*patience, func() { panic("the nodes do not stop") })
-	go func() {
-		y.close()
-		overdue.Stop()
-		close(closed)
-	}()
-	select {
-	case <-closed:
-	case <-time.After(time.Second):
-	}
-}
-
 // FuzzPeerAnswers edits, under good checksums, the answers that four nodes give each other while they serve clients,
 // re-code, compare digests and drain one of them. Nothing may panic, and every node must stop when it is asked to. If
 // only the stores lie, no read may give a wrong byte. Timing decides which answer meets which edit, so a failure may not
@@ -197,6 +182,7 @@ func FuzzPeerAnswers(f *testing.F) {
 		defer y.closeSoon()
 		y.build(t, client.Stripe{Data: 2, Parity: 1}, "n1", "n2", "n3", "n4")
 		check(t, y.client.DrainNode(t.Context(), "n4"))
+		doubter := y.stranger(t)
 		if users != stores {
 			users = uint16(l.random.Uint32()) // Few inputs fit in a run, so each must count.
 		}
@@ -215,8 +201,12 @@ func FuzzPeerAnswers(f *testing.F) {
 				})
 			}
 		}
-		for ; users == stores && ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-			_ = y.read(ctx, t, "")
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if users == stores {
+				_ = y.read(ctx, t, "")
+			}
+			// A doubt has the root's leader ask for testimony.
+			doubter.net.Send(transport.Peer{Node: 1}, transport.Control, transport.KindMembership+2, &membershippb.Doubt{Node: 3, Incarnation: 1})
 		}
 		clients.Wait()
 		l.users.Store(0)

@@ -23,8 +23,8 @@ func recordIn(file string) fuzztest.Message {
 }
 
 // FuzzNodeDirectories starts a lone node on a directory in which any files have been damaged or removed, or small records
-// edited under good checksums. It may refuse to start or to answer. But it must not panic, nor give a wrong byte, nor
-// show an older head than the one that it confirmed.
+// edited under good checksums. It may refuse to start or to answer. But it must not panic, nor give a wrong byte; nor,
+// after mere damage, show an older head than the one that it confirmed.
 func FuzzNodeDirectories(f *testing.F) {
 	first := &yard{}
 	first.build(f, client.Stripe{}, "n1").close()
@@ -50,7 +50,7 @@ func FuzzNodeDirectories(f *testing.F) {
 		if len(edits)+len(damage) == 0 {
 			wait = patience
 		}
-		defer y.close()
+		defer y.closeSoon()
 		p := y.start(t, yardConfig(files.Damaged(fuzztest.NewScript(damage, 18)).Restore(t), "n1"))
 		ctx, cancel := context.WithTimeout(t.Context(), wait)
 		defer cancel()
@@ -58,7 +58,7 @@ func FuzzNodeDirectories(f *testing.F) {
 		if err := y.read(ctx, t, ""); wait == patience {
 			check(t, err)
 		}
-		if ns, err := y.client.GetNamespace(ctx, "tiles"); err == nil && (ns.Head != yardHead || ns.Snapshots != 2) {
+		if ns, err := y.client.GetNamespace(ctx, "tiles"); err == nil && len(edits) == 0 && (ns.Head != yardHead || ns.Snapshots != 2) {
 			t.Fatalf("the namespace has gone back to %+v", ns)
 		}
 		y.checkCalm(t)

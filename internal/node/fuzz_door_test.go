@@ -72,7 +72,7 @@ func (y *yard) judge(t *testing.T, response *http.Response, reply []byte) (uncha
 		fallthrough
 	default:
 		plain := []string{errs.Invalid, errs.Conflict, errs.NotFound, errs.Full, errs.Overloaded, errs.Unavailable}
-		if err := decode(reply, failure); err != nil || !slices.Contains(plain, failure.Error.GetCode()) {
+		if err := decode(reply, failure); err != nil || !slices.Contains(plain, failure.Error.GetCode()) && !failure.Error.GetStaleRequest() {
 			t.Fatalf("the reply is %s, %q (%v)", response.Status, reply, err)
 		}
 	}
@@ -111,7 +111,7 @@ func FuzzHTTPRequests(f *testing.F) {
 		lend(t, func(y *yard) bool {
 			response, reply := y.send(t, head, body) //nolint:bodyclose // send has
 			unchanged := y.judge(t, response, reply)
-			if response == nil || response.StatusCode/100 != 2 {
+			if response == nil || response.StatusCode/100 != 2 || !strings.HasPrefix(response.Request.URL.Path, "/v1/files/") {
 				return unchanged
 			}
 			address, _ := client.ParseAddress(client.Scheme + strings.TrimPrefix(response.Request.URL.Path, "/v1/files/"))
@@ -231,6 +231,9 @@ func FuzzPublishBodies(f *testing.F) {
 			}
 			sent := slices.Collect(maps.Values(files))
 			for change, err := range y.client.Diff(t.Context(), "tiles", client.DiffOptions{FromRef: "s"}) {
+				if change.Kind == "deleted" {
+					continue // Parts have no checksums of their own, so damage can make another change of a put.
+				}
 				data, _, readErr := y.client.Read(t.Context(), client.Address{Namespace: "tiles", Path: change.Path}, client.ReadOptions{})
 				if err = errors.Join(err, readErr); err != nil || !slices.ContainsFunc(sent, func(file []byte) bool { return bytes.Equal(file, data) }) {
 					t.Fatalf("%q has %d bytes that were not sent as a file (%v)", change.Path, len(data), err)

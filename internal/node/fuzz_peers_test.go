@@ -69,11 +69,12 @@ type stranger struct {
 }
 
 func (y *yard) stranger(t *testing.T) *stranger {
+	maps := cluster.NewCache()
 	s := &stranger{net: transport.New(transport.Config{
-		ClusterID: y.id, Self: transport.Peer{Node: 2, Incarnation: 1}, Dial: y.dial, Address: func(uint32) (string, bool) { return "n1:1", true },
+		ClusterID: y.id, Self: transport.Peer{Node: 9, Incarnation: 1}, Dial: y.dial,
+		Address: func(node uint32) (string, bool) { return maps.Map().Node(node).GetAddress(), true },
 	})}
 	t.Cleanup(s.net.Close)
-	maps := cluster.NewCache()
 	maps.Merge(membership.NewGreeter(y.dial).GreetAll(t.Context(), []string{"n1:1"}, &membershippb.Greeting{ClusterId: y.id})[0].GetDelta())
 	s.m, s.ns = maps.Map(), maps.Map().Namespace("tiles")
 	answer, _, err := meta.NewClient(s.net, maps).Query(t.Context(), s.ns, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "a", Length: 1}}})
@@ -106,7 +107,7 @@ func (s *stranger) storeRequests() []peerRequest {
 }
 
 func (s *stranger) requests() []peerRequest {
-	group, replica, from := s.ns.Id, s.ns.Replicas[0], uint64(2<<40|1<<24|1)
+	group, replica, from := s.ns.Id, s.ns.Replicas[0], uint64(9<<40|1<<24|1)
 	heartbeat := &consensuspb.Message{Group: group, From: from, To: replica, Type: 8, Term: 1, Probe: &consensuspb.Probe{Nonce: 1}}
 	snapshot := &consensuspb.SnapshotHeader{Format: 1, Group: group, From: from, Applied: &consensuspb.Applied{Replica: replica, Index: 1}}
 	delta, doubt := s.m.Since(0).CloneVT(), &membershippb.Doubt{Node: 1, Incarnation: 1}
@@ -170,8 +171,8 @@ func TestEveryKindOfPeerRequestIsFuzzed(t *testing.T) {
 	}
 }
 
-// FuzzPeerRequests gives every handler of a whole node edited requests. Each must be answered, and no read may then give
-// a wrong byte. Unless peers are trusted with that kind, reads must still work.
+// FuzzPeerRequests gives every handler of a whole node edited requests. No read may then give a wrong byte. Unless peers
+// are trusted with that kind, which may end the node, it must be answered, and reads must still work.
 func FuzzPeerRequests(f *testing.F) {
 	for which := range uint8(peerRequests) {
 		f.Add(which, []byte{}, []byte{})
@@ -189,8 +190,9 @@ func FuzzPeerRequests(f *testing.F) {
 				post, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+y.ports["n1:1"]+r.path, bytes.NewReader(record(encoded)))
 				response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(post)
 				y.checkCalm(t)
-				check(t, errors.Join(err, response.Body.Close()))
-			} else if err = s.ask(t.Context(), r, encoded); err != nil && (errs.Code(err) == "" || len(edits)+len(suffix) == 0 && r.reach != governs) {
+				check(t, err)
+				check(t, response.Body.Close())
+			} else if err = s.ask(t.Context(), r, encoded); err != nil && r.reach != governs && (errs.Code(err) == "" || len(edits)+len(suffix) == 0) {
 				y.checkCalm(t)
 				t.Fatalf("the answer is %v", err)
 			}

@@ -145,7 +145,9 @@ func (y *yard) build(t testing.TB, stripe client.Stripe, names ...string) *yard 
 			t.Fatal("the nodes have not joined")
 		}
 	}
-	_, err = y.client.CreateNamespace(ctx, "tiles", client.CreateOptions{Settings: client.Settings{BlockSize: 4096, Stripe: stripe}})
+	// Copies that are no stronger than the stripe are re-coded.
+	settings := client.Settings{BlockSize: 4096, Copies: stripe.Parity + 1, Stripe: stripe}
+	_, err = y.client.CreateNamespace(ctx, "tiles", client.CreateOptions{Settings: settings})
 	check(t, err)
 	for _, change := range []client.Change{client.Put("a", client.Bytes(yardFile())), client.Put("d/b", client.Bytes([]byte("b")))} {
 		_, err = y.client.Publish(ctx, "tiles", []client.Change{change}, client.PublishOptions{})
@@ -167,6 +169,21 @@ func (y *yard) close() {
 		stopping.Go(func() { _ = p.stop() })
 	}
 	stopping.Wait()
+}
+
+// closeSoon lets the next input begin while the nodes stop. They may rightly wait for each other for longer than the ten
+// seconds that the engine gives an input.
+func (y *yard) closeSoon() {
+	closed, overdue := make(chan struct{}), time.AfterFunc(2*patience, func() { panic("the nodes do not stop") })
+	go func() {
+		y.close()
+		overdue.Stop()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+	case <-time.After(time.Second):
+	}
 }
 
 func check(t testing.TB, err error) {
@@ -211,7 +228,7 @@ func fuzzYard(f *testing.F) func(*testing.T, func(*yard) (unchanged bool)) {
 		y := kept
 		defer func() {
 			if kept == nil {
-				y.close()
+				y.closeSoon()
 			}
 		}()
 		if kept = nil; y == nil {
