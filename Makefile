@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build test faults fuzz simulate ordeal model seeds soak scale-bench lint proto demo clean
+.PHONY: build test faults fuzz simulate mutants ordeal model seeds soak scale-bench lint proto demo clean
 .NOTPARALLEL:
 
 build:
@@ -76,6 +76,13 @@ simulate: SEEDS = 1000
 simulate: JOBS = $$(getconf _NPROCESSORS_ONLN)
 simulate:
 	go run ./cmd/varve-simulate -first $(FIRST) -seeds $(SEEDS) -jobs $(JOBS) -replays $(REPLAYS) -overlay '$(OVERLAY)' $(FLAGS)
+
+# Deliberate bugs, laid over the source. Each must be caught by one of the first SEEDS simulations. RUN picks them by name,
+# and FLAGS=-every goes on after a catch, to count how many seeds make one.
+mutants: SEEDS = 400
+mutants: JOBS = $$(getconf _NPROCESSORS_ONLN)
+mutants:
+	go run ./cmd/varve-mutants -seeds $(SEEDS) -jobs $(JOBS) -run '$(RUN)' $(FLAGS)
 
 # The life cycle's models hold in every interleaving, and break without any one of their rules.
 model:

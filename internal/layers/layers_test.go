@@ -20,6 +20,7 @@ func layers() [][]string {
 	return [][]string{
 		{"test/", "internal/layers"},
 		{"cmd/", "lab/processes/rigged"},
+		{"lab/mutants"},
 		{"lab/simulation/"},
 		{"lab/"},
 		{"internal/cli"},

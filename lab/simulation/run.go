@@ -19,6 +19,8 @@ type Result struct {
 	// Failure is empty for a pass. Inconclusive says that nothing broke, but too little happened.
 	Failure      string
 	Inconclusive bool
+	// Breaches are those of the verdict.
+	Breaches []check.Breach
 	// Trace is the same for two runs only if they sent the same bytes, and wrote the same, at the same times.
 	Trace          string
 	Simulated      time.Duration
@@ -48,6 +50,7 @@ func (s *site) run(ctx context.Context, seed uint64) Result {
 			result.Counts[name] = verdict.Counts[name]
 		}
 		result.Counts["versions"] = verdict.Counts["versions"] + verdict.Counts[check.Expiring+"versions"]
+		result.Breaches = verdict.Breaches
 		result.Inconclusive = played.Failure == nil && verdict.Outcome() == check.Inconclusive
 	}
 	if err := played.Err(); err != nil {

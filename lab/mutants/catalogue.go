@@ -1,0 +1,159 @@
+package mutants
+
+import "slices"
+
+// The signs that several bugs share. A read-back that merely fails, or a cluster that merely does not heal, is none of them.
+func lostBytes() []sign {
+	return []sign{{"true-errors", `"Code":"damaged"`}, {"durable", `"Code":"damaged"`}, {"heals", "PACKS_LOST"}}
+}
+
+func lostShard() []sign { return []sign{{"heals", "has no clean audit"}, {"clean-audit", ""}} }
+
+func lostCommit() []sign {
+	return []sign{{"durable", "beyond the head"}, {"durable", "acknowledged"}, {"linearizable", ""}, {"linearizable-by-search", ""}}
+}
+
+// catalogue lists the mutants, by the rule of docs/design.md that each breaks.
+func catalogue() []mutant {
+	return []mutant{
+		nameByHash(),           // 1
+		receiptBeforeSync(),    // 2
+		oneShardShort(),        // 2
+		noLeaseCheck(),         // 3
+		noIncarnationCheck(),   // 3
+		eraseOnNoAnswer(),      // 5
+		expiryIgnoresPins(),    // 5
+		swapWithoutComparing(), // 6
+		readWithoutReadIndex(), // 7
+		logAcksBeforeSync(),    // 8
+		voteFromOldDisk(),      // 8
+		forgetOutcome(),        // 9
+	}
+}
+
+// nameByHash makes a gateway's packs of equal bytes one thing to a store. The hash takes the writer's place in the name,
+// and a purge takes every shard with that hash, unless a replica has a row for it. The lease stays in the name, since
+// nothing would be collected without it.
+func nameByHash() mutant {
+	return mutant{"name-shards-by-hash", lostBytes(), []edit{
+		{"internal/gateway/upload.go", "\t\tif err := u.g.packs.Write(", `
+		id.Writer = 0
+		for _, b := range block.Describe(data).Sha256[:5] {
+			id.Writer = id.Writer<<8 | uint64(b)
+		}
+		§`},
+		{"internal/namespace/survey.go", "\t\tverdicts = append(verdicts, verdict)\n", `
+		if row, _ := findShard(rows, name); row != nil {
+			verdict = pb.Verdict_VERDICT_KEEP
+		}
+		§`},
+		{"internal/upkeep/trash.go", "\t\terase.add(ruling.erase)\n", `§
+		all, _ := c.Store.List(namespaceOf(batch[0]), 1<<16)
+		for _, twin := range all {
+			name := twin.Name
+			if !twin.Trashed && name.Writer>>40 == 0 && slices.ContainsFunc(ruling.erase, func(old block.ShardName) bool {
+				return old.Namespace == name.Namespace && old.Writer == name.Writer
+			}) {
+				if word := c.judges.firstWord(ctx, []block.ShardName{name}); word != nil && word[0] != verdictKeep {
+					c.trash([]block.ShardName{name})
+					erase.add([]block.ShardName{name})
+				}
+			}
+		}
+		`},
+	}}
+}
+
+// receiptBeforeSync has a store give its receipts for small shards, and sync straight afterwards.
+func receiptBeforeSync() mutant {
+	return mutant{"receipt-before-sync", lostBytes(), []edit{
+		{"internal/store/segment.go", "\tif err := t.disk.sync(t.file.SyncData); err != nil {\n\t\treturn err\n\t}\n", ""},
+		{"internal/store/appender.go", "\t\trest = rest[n:]\n", `§
+		if a.tail.file != nil {
+			_ = a.disk.sync(a.tail.file.SyncData)
+		}
+		`},
+	}}
+}
+
+// oneShardShort publishes without the last receipt, eight of nine, if that store lags or fails.
+func oneShardShort() mutant {
+	return mutant{"publish-one-shard-short", append(lostShard(), sign{"protected", "cannot have given a receipt"}), []edit{
+		{"internal/packs/write.go", "\t\tw.markLate()\n", `§
+		if i := slices.Index(w.winners, nil); w.settled() == len(w.shards)-1 {
+			if last := w.sends[i][len(w.sends[i])-1]; last.pending && last.late || last.err != nil {
+				w.winners[i] = last
+				return nil
+			}
+		}
+		`},
+		{"internal/packs/write.go", "\t\"time\"\n", "\t\"slices\"\n§"},
+	}}
+}
+
+// noLeaseCheck lets packs in whose lease has ended.
+func noLeaseCheck() mutant {
+	return mutant{"skip-the-lease-check", slices.Concat(lostBytes(), lostShard()), []edit{
+		{"internal/namespace/gate.go", "\tcase lease == nil || lease.Transaction != nil:\n", "\tcase lease == nil:\n\t\treturn nil\n§"},
+		{"internal/namespace/blocks.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
+	}}
+}
+
+// noIncarnationCheck takes a receipt from a disk that the log knows to be gone.
+func noIncarnationCheck() mutant {
+	return mutant{"skip-the-incarnation-check", append(lostShard(), sign{"heals", "PACKS_DEGRADED"}), []edit{
+		{"internal/namespace/gate.go", "case store.Incarnation != shard.Incarnation:", "case false:"},
+	}}
+}
+
+// eraseOnNoAnswer takes a replica's silence for its word to erase. The trash and the second word are still there.
+func eraseOnNoAnswer() mutant {
+	return mutant{"erase-on-no-answer", slices.Concat(lostBytes(), lostShard()), []edit{
+		{"internal/upkeep/verdicts.go", "time.Now().Add(shunFor)\n\t}\n\treturn nil\n",
+			"time.Now().Add(shunFor)\n\t}\n\treturn slices.Repeat([]pb.Verdict{verdictErase}, len(names))\n"},
+	}}
+}
+
+// expiryIgnoresPins keeps dead files only for the bases of transactions that write, and so not for snapshots.
+func expiryIgnoresPins() mutant {
+	return mutant{"expiry-ignores-snapshots", []sign{{"held", ""}, {"fixed-snapshots", ""}, {"whole-commits", `"Snapshot":`}}, []edit{
+		{"internal/namespace/collect.go", "s.pins.covering(file.Birth, death)", "(&pins{versions: s.pins.bases}).covering(file.Birth, death)"},
+	}}
+}
+
+// swapWithoutComparing moves a block to upkeep's pack, wherever it lies by now.
+func swapWithoutComparing() mutant {
+	return mutant{"swap-without-comparing", []sign{{"never-weaker", ""}}, []edit{
+		{"internal/namespace/blocks.go", "samePack(old.Id, from[b]) && old.Scheme.Parity <= pack.Scheme.Parity &&", ""},
+	}}
+}
+
+// readWithoutReadIndex lets a replica that believes that it leads answer without asking the others.
+func readWithoutReadIndex() mutant {
+	return mutant{"read-without-read-index", []sign{{"linearizable", ""}, {"linearizable-by-search", ""}, {"needs-majority", `"Code":"ok"`}}, []edit{
+		{"internal/consensus/fresh.go", "\t\tr.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, rs.round))\n",
+			"\t\trs.confirm(raft.ReadState{RequestCtx: binary.LittleEndian.AppendUint64(nil, rs.round)}, 0)\n"},
+	}}
+}
+
+// logAcksBeforeSync leaves entries to the log's late sync, 200 ms on. Terms and votes are still synced.
+func logAcksBeforeSync() mutant {
+	return mutant{"log-acks-before-sync", lostCommit(), []edit{
+		{"internal/consensus/raftlog/write.go", "frame, mustSync = appendEntry(frame, recordEntry, r.Group, e), true", "frame = appendEntry(frame, recordEntry, r.Group, e)"},
+	}}
+}
+
+// voteFromOldDisk does without probation after a crash. The watchers' counter still finds most old disks.
+func voteFromOldDisk() mutant {
+	return mutant{"vote-from-an-old-disk", lostCommit(), []edit{
+		{"internal/consensus/probation.go", "h.doubts.unproven = probation", "h.doubts.unproven = false"},
+	}}
+}
+
+// forgetOutcome forgets an outcome after 20 s, and does not raise the floor.
+func forgetOutcome() mutant {
+	return mutant{"forget-an-outcome", []sign{{"applied-once", ""}, {"refused-is-final", ""}}, []edit{
+		{"internal/namespace/requests.go", "if s.rows.Get(outcomeKey(table, id), result) {",
+			"if s.header.LoggedMs < id.BirthMs+20_000 && s.rows.Get(outcomeKey(table, id), result) {"},
+	}}
+}
