@@ -97,6 +97,7 @@ func (c *checker) checkAnswer(call *Call, at tree, promise string) {
 	case call.Kind == kindStat:
 		c.checkBlocks(call)
 		c.checkReceipts(call)
+		c.checkStrength(call)
 	}
 }
 

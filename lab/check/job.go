@@ -63,6 +63,7 @@ func (r *Recorder) StartJobs(ctx context.Context, jobs Jobs) (stop func()) {
 	start(jobs.Watchers, (*job).runWatcher)
 	start(jobs.Sentries, (*job).runSentry)
 	start(jobs.Scribes, (*job).runScribe)
+	start(jobs.Strengtheners, (*job).runStrengthener)
 	tell := sync.OnceFunc(func() { close(stopped) })
 	forget := context.AfterFunc(ctx, tell)
 	return func() {

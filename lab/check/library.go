@@ -17,7 +17,7 @@ func (ClientDoor) gateway() string { return "" }
 
 func (d ClientDoor) write(ctx context.Context, namespace string, w *Write, _ *varvepb.RequestId, call *Call) (err error) {
 	var outcome client.Outcome
-	options := client.PublishOptions{Key: w.Key, IfHead: w.IfHead, Message: w.message(), SkipKnown: w.Skip}
+	options := client.PublishOptions{Key: w.Key, IfHead: w.IfHead, Message: w.message(), SkipKnown: w.Skip, Protection: w.Protection}
 	switch txn := d.Transaction(namespace, w.Ref); {
 	case w.Remove:
 		err = d.DeleteSnapshot(ctx, namespace, w.Snapshot)

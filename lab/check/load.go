@@ -48,6 +48,8 @@ type Jobs struct {
 	Sentries int
 	// Scribes put a file, ask at once where it lies, and repeat that request up to minutes later.
 	Scribes int
+	// Strengtheners put files as copies and again as stripes, and ask where they lie.
+	Strengtheners int
 }
 
 // Tiny makes about 15 calls a second, for a simulation that is to try many seeds.

@@ -165,6 +165,8 @@ type Write struct {
 	Changes []Change `json:",omitempty"`
 	IfHead  *uint64  `json:",omitempty"`
 	Key     string   `json:",omitempty"`
+	// Protection overrides the namespace's. Only the Go client sends it.
+	Protection string `json:",omitempty"`
 	// StolenKey says that another write, with other contents, had already succeeded under the key.
 	StolenKey bool `json:",omitempty"`
 	// Snapshot is a name for version Of, or for the newest if that is 0.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/lab/check"
 )
@@ -37,6 +38,10 @@ func drawSettings(seed uint64) settings {
 		},
 	}
 	s.Zones, s.Load = oneOf(r, 1, 3, s.Nodes), drawLoad(r)
+	// As with 6+3 and three copies, the stripe is then the stronger.
+	if s.Nodes > 5 && r.IntN(4) == 0 {
+		s.Load.Stripe, s.Load.Namespaces = client.Stripe{Data: 2, Parity: 3}, append(s.Load.Namespaces, check.Strengthening())
+	}
 	return s
 }
 
