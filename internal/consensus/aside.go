@@ -34,7 +34,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h, err := open(config, blank)
-	if !config.Heal || !config.MustExist || blank || !isDamage(err) {
+	if !config.Heal || blank || !isDamage(err) {
 		return h, err
 	}
 	config.Log.Error("the log or the tables are damaged, and are set aside", "error", err)

@@ -55,6 +55,17 @@ func SaveIdentity(files vfs.FS, dir string, identity *membershippb.Identity) err
 	return SaveRecord(files, dir, spareIdentityFile, identity)
 }
 
+// MendIdentity writes a running node's identity anew if either copy has rotted. One that is missing is left so,
+// since its volume may be unmounted.
+func MendIdentity(files vfs.FS, dir string, identity *membershippb.Identity) (rotten bool, err error) {
+	for _, name := range []string{identityFile, spareIdentityFile} {
+		if errors.Is(LoadRecord(files, dir, name, &membershippb.Identity{}), ErrChecksum) {
+			return true, SaveIdentity(files, dir, identity)
+		}
+	}
+	return false, nil
+}
+
 // LoadMap returns a cache with the map that the node last saved. A map can be fetched again,
 // so one that is missing or damaged is no error, and leaves the cache empty. An empty clusterID takes any map.
 func LoadMap(files vfs.FS, dir, clusterID string, log *slog.Logger) *cluster.Cache {

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,4 +91,21 @@ func (n *node) openIdentity() (*membershippb.Identity, error) {
 	}
 	identity, n.newborn = membership.NewIdentity(), true
 	return identity, membership.SaveIdentity(files, dir, identity)
+}
+
+// scrubIdentity looks as often as the log and the tables are scrubbed. Only a start reads the identity, so rot in it would
+// otherwise add up unseen, and cost the whole disk when the node next restarts, which may be along with others.
+func (n *node) scrubIdentity(ctx context.Context, identity *membershippb.Identity) {
+	ticker := time.NewTicker(min(n.CompareEvery, n.ScrubEvery))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if rotten, err := membership.MendIdentity(n.FS, n.Dir, identity); rotten {
+			n.Log.Warn("the node's identity was damaged, and is written anew", "error", err)
+		}
+	}
 }

@@ -214,6 +214,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	group.Go(func() error { return n.witness.Run(ctx, parts.Host, n.store) })
 	group.Go(func() error { n.discardFormer(ctx, parts.Maps, parts.Net.Self()); return nil })
 	group.Go(func() error { return n.watchDisks(ctx) })
+	group.Go(func() error { n.scrubIdentity(ctx, identity); return nil })
 	if n.server != nil {
 		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta) })
 	}

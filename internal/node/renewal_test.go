@@ -10,8 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
 // imageOf returns a stopped node's configuration, with a copy of its disk.
@@ -65,6 +67,46 @@ func TestEitherCopyOfTheIdentityIsMendedAndWithoutBothTheNodeJoinsAnew(t *testin
 		nodes[2] = s.start(nodes[2].Config)
 		s.expectIncarnation(nodes, "n3", c.want)
 	}
+}
+
+func TestARunningNodeMendsItsIdentityBeforeAStartNeedsIt(t *testing.T) {
+	s := newSite(t)
+	nodes := s.found("abc")
+	must(t, nodes[2].stop())
+	nodes[2].CompareEvery = 100 * time.Millisecond
+	nodes[2] = s.restartWitnessed(nodes[2])
+	copies := []string{"identity", "identity.spare"}
+	for _, name := range copies {
+		s.rot(nodes[2], name)
+	}
+	s.await("both copies are sound", func() bool {
+		return !slices.ContainsFunc(copies, func(name string) bool {
+			return membership.LoadRecord(nodes[2].FS, nodes[2].Dir, name, &membershippb.Identity{}) != nil
+		})
+	})
+	must(t, nodes[2].stop())
+	nodes[2] = s.start(nodes[2].Config)
+	s.expectIncarnation(nodes, "n3", 1)
+}
+
+func TestANodeWhoseFirstStartWasCutShortSetsDamagedTablesAside(t *testing.T) {
+	s := newSite(t)
+	nodes := s.found("abcd")
+	p := nodes[3]
+	must(t, p.stop())
+	identity, err := membership.LoadIdentity(p.FS, p.Dir)
+	must(t, err)
+	identity.HasRun = false
+	must(t, membership.SaveIdentity(p.FS, p.Dir, identity))
+	names, err := p.FS.List("/node/meta/tables")
+	must(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST-") {
+			s.rot(p, "meta/tables/"+name)
+		}
+	}
+	nodes[3] = s.start(p.Config)
+	s.expectIncarnation(nodes, "n4", 1)
 }
 
 func TestAStoreThatHasLostAPartOwnsUpButOneThatMayBeUnmountedDoesNotStart(t *testing.T) {
