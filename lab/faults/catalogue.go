@@ -44,6 +44,8 @@ func catalogue(traits Traits) []entry {
 
 		{"late-commit", "races", 3, lateCommit},
 		{"store-lost-before-commit", "races", 3, loseStoreBeforeCommit},
+		{"commit-after-repair", "races", 3, commitAfterRepair},
+		{"upload-during-erase", "races", 3, uploadDuringErase},
 		{"store-cut-from-group", "races", 1, cutStoresFromGroup},
 
 		{"empty-disk", "old-disks", 2, returnEmpty},
@@ -71,7 +73,8 @@ func catalogue(traits Traits) []entry {
 	}
 	if traits.PowerOff {
 		entries = append(entries,
-			entry{"power-one", "power", 1, powerOne}, entry{"power-majority", "power", 2, powerMajority}, entry{"power-all", "power", 2, powerAll})
+			entry{"power-one", "power", 1, powerOne}, entry{"power-majority", "power", 2, powerMajority}, entry{"power-all", "power", 2, powerAll},
+			entry{"power-on-slow-disks", "power", 3, powerOnSlowDisks})
 	}
 	return entries
 }

@@ -66,16 +66,21 @@ func (s *scene) keptItsVoters() bool {
 
 // commit puts a file through a gateway, and waits a little for the answer. The call goes on if none comes by then.
 func (s *scene) commit(gateway string, patience time.Duration) {
+	s.put(gateway, "probe", s.newContent(), patience)
+}
+
+func (s *scene) newContent() check.Content { return check.Content{Seed: s.Uint64() | 1<<63, Size: 100} }
+
+func (s *scene) put(gateway, path string, content check.Content, patience time.Duration) {
 	name, answered := s.group, make(chan struct{})
 	if name == root {
 		name = pick(s.dice, s.watch.Namespaces()...)
 	}
-	content := check.Content{Seed: s.Uint64() | 1<<63, Size: 100}
 	s.commits.Go(func() {
 		defer close(answered)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), check.GatewayBound)
 		defer cancel()
-		s.watch.Recorder(name).Put(ctx, s.watch.Direct(gateway), "probe", content, "")
+		s.watch.Recorder(name).Put(ctx, s.watch.Direct(gateway), path, content, "")
 	})
 	timer := time.NewTimer(patience)
 	defer timer.Stop()

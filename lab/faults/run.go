@@ -149,7 +149,8 @@ func (s *scene) perform(e entry) {
 func (n *nemesis) finish(ctx context.Context, config Config) {
 	if n.ctx.Err() != nil {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, n.Patience/3)
+		// A cluster that does not heal uses up the bound, and must still be read.
+		ctx, cancel = context.WithTimeout(ctx, check.HealBound+n.Patience/3)
 		defer cancel()
 	}
 	record := n.watch.Finish(ctx)
