@@ -35,7 +35,7 @@ func catalogue() []mutant {
 // and a purge takes every shard with that hash, unless a replica has a row for it. The lease stays in the name, since
 // nothing would be collected without it.
 func nameByHash() mutant {
-	return mutant{"name-shards-by-hash", lostBytes(), []edit{
+	return mutant{"name-shards-by-hash", slices.Concat(lostBytes(), lostShard()), []edit{
 		{"internal/gateway/upload.go", "\t\tif err := u.g.packs.Write(", `
 		id.Writer = 0
 		for _, b := range block.Describe(data).Sha256[:5] {
@@ -130,7 +130,7 @@ func swapWithoutComparing() mutant {
 
 // readWithoutReadIndex lets a replica that believes that it leads answer without asking the others.
 func readWithoutReadIndex() mutant {
-	return mutant{"read-without-read-index", []sign{{"linearizable", ""}, {"linearizable-by-search", ""}, {"needs-majority", `"Code":"ok"`}}, []edit{
+	return mutant{"read-without-read-index", []sign{{"linearizable", ""}, {"linearizable-by-search", ""}, {"needs-majority", "answered without"}, {"needs-majority", `"Code":"ok"`}}, []edit{
 		{"internal/consensus/fresh.go", "\t\tr.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, rs.round))\n",
 			"\t\trs.confirm(raft.ReadState{RequestCtx: binary.LittleEndian.AppendUint64(nil, rs.round)}, 0)\n"},
 	}}
