@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -167,13 +168,19 @@ func (x *index) options() *pebble.Options {
 		L0StopWritesThreshold:       100,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { x.damaged(info.Details) },
-			BackgroundError: func(err error) { indexLog{x.disk}.Errorf("%v", x.checked(err)) },
+			BackgroundError: x.backgroundError,
 		},
 	}
 	// Every put looks for a name that is not there.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	return o
+}
+
+// backgroundError pauses, since Pebble would repeat at once a compaction that cannot read. Lookups do not need the lock that is held here.
+func (x *index) backgroundError(err error) {
+	indexLog{x.disk}.Errorf("%v", x.checked(err))
+	x.fs.wait(time.After(roomPoll))
 }
 
 // damaged stops writes, since a name that cannot be looked up might be overwritten.

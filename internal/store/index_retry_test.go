@@ -1,0 +1,47 @@
+package store
+
+import (
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+func TestACompactionThatCannotReadIsNotRepeatedAtOnce(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r := newRig(t, fs)
+	var mu sync.Mutex
+	var failures []time.Time
+	const enough = 16
+	fs.before(func(o op) error {
+		if !o.is("read", ".sst") {
+			return nil
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		failures = append(failures, time.Now())
+		return syscall.EIO
+	})
+	// Tables that overlap call for a compaction. No lookup is made, so only Pebble's own work reads them.
+	for range 8 {
+		must(t, r.store.index.db.Set([]byte("z"), nil, pebble.NoSync))
+		must(t, r.store.index.db.Flush())
+	}
+	mu.Lock()
+	failures = nil
+	mu.Unlock()
+	eventually(t, "the compaction has failed again and again", func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(failures) >= enough
+	})
+	fs.before(nil)
+	mu.Lock()
+	defer mu.Unlock()
+	if took := failures[enough-1].Sub(failures[0]); took < roomPoll {
+		t.Fatalf("%d reads failed within %v", enough, took)
+	}
+}
