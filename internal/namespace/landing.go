@@ -266,13 +266,15 @@ func (s step) checkClaim(l *pb.Landing, base uint64, b budget) (done bool, confl
 		return true, nil
 	}
 	if !isFolder(l.Claim) {
-		if then, now := treeAt(s.rows, s.header, base).file(l.Claim), s.head().file(l.Claim); then.GetBirth() != now.GetBirth() {
+		if then, now := treeAt(s.rows, s.header, base).file(l.Claim), s.head().file(l.Claim); then.GetBirth() != now.GetBirth() || s.changedSince(base, l.Claim) {
 			return false, errCameFirst(s.header, l.Claim, now.GetBirth())
 		}
 		return true, nil
 	}
-	walkBoth(treeAt(s.rows, s.header, base), s.head(), l.Claim, from, func(path string, then, now *pb.File) bool {
-		if then.GetBirth() != now.GetBirth() {
+	atBase := treeAt(s.rows, s.header, base)
+	atBase.withGhosts = base < s.header.Oldest
+	walkBoth(atBase, s.head(), l.Claim, from, func(path string, then, now *pb.File) bool {
+		if then.GetBirth() != now.GetBirth() || now == nil && s.changedSince(base, path) {
 			conflict = errCameFirst(s.header, path, now.GetBirth())
 		} else if b.spent() && path != from {
 			l.From = path
@@ -280,6 +282,12 @@ func (s step) checkClaim(l *pb.Landing, base uint64, b budget) (done bool, confl
 		return conflict == nil && l.From == ""
 	})
 	return conflict == nil && l.From == "", conflict
+}
+
+// changedSince also knows of a file that has come and gone again.
+func (s step) changedSince(base uint64, path string) bool {
+	_, changed := s.head().lastChange(path)
+	return changed > base
 }
 
 func errCameFirst(h *pb.Header, path string, version uint64) *errs.Error {

@@ -342,7 +342,7 @@ func (m *model) conflicts(t *modelTxn) (c causes) {
 			expiredDeletion := version <= m.oldest && base[path] == nil && head[path] == nil
 			byEdit = byEdit || e.guarded && !expiredDeletion
 			byExpiredDeletion = byExpiredDeletion || e.guarded && expiredDeletion
-			byClaim = byClaim || inClaim && base[path] != head[path]
+			byClaim = byClaim || inClaim
 			c.possible = c.possible || inClaim || e.condition != nil
 		}
 	}

@@ -46,6 +46,8 @@ type tree struct {
 	at     uint64
 	// layers has the topmost first.
 	layers []layer
+	// withGhosts makes a walk visit every dead file, since no list of changes names those of expired versions.
+	withGhosts bool
 }
 
 // layer is the intents of a transaction: the reader's own, or those of a commit that is still landing.

@@ -41,7 +41,7 @@ func (t tree) walk(prefix, from string) *walk {
 	}
 	if t.at < t.header.Head {
 		w.dead = scan(func(path string) []byte { return textKey(tableDeadFiles, path) })
-		if changes := t.header.Changes - t.changesTo(t.at); changes <= maxRecentChanges {
+		if changes := t.header.Changes - t.changesTo(t.at); changes <= maxRecentChanges && !t.withGhosts {
 			w.patience = 1 + int(changes)/4
 		}
 	}
