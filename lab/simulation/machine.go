@@ -92,13 +92,13 @@ func (m *machine) end(p *process, sockets func()) {
 	}
 }
 
-// aim often puts a crash off until the node is in the middle of changing its disk, where a random moment seldom finds it.
-// Crashes that are asked for together still come together.
+// aim puts every other crash off until the node is in the middle of changing its disk, where a random moment seldom finds it.
+// The rest come at the moment that their scene chose, and crashes that are asked for together still come together.
 func (m *machine) aim() {
 	s := m.site
 	s.aiming.Lock()
 	defer s.aiming.Unlock()
-	if m.running != nil && time.Since(s.aimedAt) > 0 && rand.N(4) > 0 {
+	if m.running != nil && time.Since(s.aimedAt) > 0 && rand.N(2) == 0 {
 		m.countdown, m.busy = 1+rand.N(maxAimedCalls), make(chan struct{})
 		select {
 		case <-m.busy:
