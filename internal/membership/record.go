@@ -43,7 +43,8 @@ func readRecord(r io.Reader, m message) error {
 		return err
 	}
 	end := len(record) - checksumBytes
-	if end < 1 || checksum(record[:end]) != binary.BigEndian.Uint32(record[end:]) {
+	// Erased flash reads as 0xff, and four of those are their own checksum. So that is damage, and not a newer format.
+	if end < 1 || record[0] == 0xff || checksum(record[:end]) != binary.BigEndian.Uint32(record[end:]) {
 		return ErrChecksum
 	}
 	if record[0] != recordFormat {
