@@ -57,7 +57,7 @@ the root's rows when spoilt under a good checksum, and what a blank node is told
 
 ## What they found
 
-None of these can be caused by a client, or by damage that a checksum catches. They take a faulty peer, or memory that went wrong before a checksum was made.
+None of these can be caused by a client. But for the one of `FuzzRecords`, they take a faulty peer, or memory that went wrong before a checksum was made.
 
 | found by | what happened | fix | kept as |
 | --- | --- | --- | --- |
@@ -68,6 +68,7 @@ None of these can be caused by a client, or by damage that a checksum catches. T
 | the same | news that took a store's role away within an incarnation left its later loss without repair | passed over, 4a7aac2 | `forged_test.go` |
 | reading for the above | a block that came again with another size spoilt its packs' counts. The fuzzer had not found it, and does now that it can tell that lie | refused, 4a7aac2 | `forged_test.go` |
 | `FuzzLogRecords` | an entry with a wild index had replay allocate a slot for each entry of the gap, until the process died | entries out of place wait in a list, d3fd931 | corpus, `index_test.go` |
+| `FuzzRecords` | a record of eight bytes of 0xff passes CRC32C, and was taken for a newer format, so the spare identity went unused | it counts as damage | corpus |
 | `FuzzPeerAnswers` | places that did not cover the range ended the gateway's process; an empty description panicked in a handler | `meta` checks that an answer fits its question, 56f94a7 | `shapes_test.go` |
 
 For the log, a bound on the gap was considered on paper. It would have had to allow for every entry that a stretched log ever held, which is gigabytes of slots, and
@@ -83,7 +84,7 @@ the answer to a move, a watcher's testimony or a landing's conflict, and each no
 ## What went wrong on the way
 
 - Some failures were the fuzzers' own. One took the audit's word that a shard was reported for a broken invariant, and a leader's false `Mended` too, which the log must trust.
-  One expected a scrub to return damage that it reports. One took a node's number for its name.
+  One expected a scrub to return damage that it reports. One took a node's number for its name. One sent a one-way message to a test's handler that takes only calls.
 - The engine now and then reports the end of its own time as `context deadline exceeded`, with no input. `scripts/fuzz.sh` passes over just that.
 - One input of four nodes took 13 s, which the engine would call a hang; in another, their stop took over 4 s. They now stop in the background, and have a minute. Why that one took so long was not found.
 - `FuzzPeerAnswers` runs on real time, at about 2 s an input, and its failures may not replay. `FuzzNodeDirectories` does three inputs a second.

@@ -13,13 +13,14 @@ ran_out() {
 }
 
 one() {
-	local time=$1 package=$2 name=$3 output status=0
+	local time=$1 package=$2 name=$3 output inputs status=0
 	VARVE_FUZZ_CRASHES=$(mktemp)
 	export VARVE_FUZZ_CRASHES
 	# The engine shrinks every input that finds new code, by default for a minute, which would leave little time to fuzz.
 	if output=$(GOGC=400 go test "$package" -run '^$' -fuzz "^$name\$" -fuzztime "$time" -fuzzminimizetime 5x -parallel 1 -timeout 0 2>&1) ||
 		ran_out "$output"; then
-		echo "ok   $package $name: $(grep -o 'execs: [0-9]*' <<<"$output" | tail -n 1 | cut -d ' ' -f 2) inputs in $time"
+		inputs=$(grep -o 'execs: [0-9]*' <<<"$output" | tail -n 1 | cut -d ' ' -f 2)
+		echo "ok   $package $name: ${inputs:-NO NEW} inputs in $time" # The engine first replays all that earlier runs kept.
 	else
 		printf 'FAIL %s %s\n%s\n' "$package" "$name" "$(grep -v '^fuzz: elapsed' <<<"$output")"
 		head -n 100 "$VARVE_FUZZ_CRASHES"

@@ -186,6 +186,9 @@ func FuzzPeerRequests(f *testing.F) {
 			message := fuzztest.Edited(fuzztest.NewScript(edits, 18), r.message)
 			t.Log(r.kind, r.path, message)
 			encoded, err := append(fuzztest.Encode(message), suffix...), error(nil)
+			if r.path == "" && len(edits) > 0 { // A handler must also bear a message that wants no answer.
+				s.net.Send(transport.Peer{Node: 1}, transport.Calls, r.kind, transport.Raw(encoded))
+			}
 			if r.path != "" {
 				post, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+y.ports["n1:1"]+r.path, bytes.NewReader(record(encoded)))
 				response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(post)

@@ -91,11 +91,13 @@ func FuzzCallers(f *testing.F) {
 					t.Errorf("a handler saw a request of %v with %v", from, r.Header)
 				}
 			}
-			p.server.Handle(kindTest, func(from Peer, request []byte, reply Reply) {
+			handle := func(from Peer, request []byte, reply Reply) {
 				if seen(from, request); reply != nil {
 					reply(Raw(request), nil)
 				}
-			})
+			}
+			p.server.Handle(kindTest, handle)
+			p.server.Handle(kindEcho, handle) // The pair's own takes only calls.
 			p.server.HandleStream(kindTest, func(_ context.Context, from Peer, opening []byte, body io.Reader, w io.Writer) error {
 				if seen(from, opening); len(opening) == 0 {
 					return errs.New(errs.Invalid, "empty")
@@ -108,6 +110,7 @@ func FuzzCallers(f *testing.F) {
 				t.Fatal(err)
 			}
 			play(conn, []byte(head), wire)
+			p.server.Handle(kindEcho, echo)
 			p.connect()
 		})
 	})
