@@ -68,7 +68,7 @@ None of these can be caused by a client. But for the one of `FuzzRecords`, they 
 | the same | news that took a store's role away within an incarnation left its later loss without repair | passed over, 4a7aac2 | `forged_test.go` |
 | reading for the above | a block that came again with another size spoilt its packs' counts. The fuzzer had not found it, and does now that it can tell that lie | refused, 4a7aac2 | `forged_test.go` |
 | `FuzzLogRecords` | an entry with a wild index had replay allocate a slot for each entry of the gap, until the process died | entries out of place wait in a list, d3fd931 | corpus, `index_test.go` |
-| `FuzzRecords` | a record of eight bytes of 0xff passes CRC32C, and was taken for a newer format, so the spare identity went unused | it counts as damage | corpus |
+| `FuzzRecords` | a record of eight bytes of 0xff passes CRC32C, and was taken for a newer format, so the spare identity went unused | it counts as damage, e286f1e | corpus |
 | `FuzzPeerAnswers` | places that did not cover the range ended the gateway's process; an empty description panicked in a handler | `meta` checks that an answer fits its question, 56f94a7 | `shapes_test.go` |
 
 For the log, a bound on the gap was considered on paper. It would have had to allow for every entry that a stretched log ever held, which is gigabytes of slots, and
