@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,6 +74,7 @@ func Open(o Options) (*DB, error) {
 	db.options = pebbleOptions(db.disk)
 	err := o.FS.RemoveAll(db.importDir())
 	if err == nil {
+		dropOptions(o.FS, o.Dir)
 		db.pebble, err = pebble.Open(o.Dir, db.options)
 		// What Pebble makes of files that went nowhere says nothing of those on the disk.
 		if err != nil {
@@ -89,6 +91,17 @@ func Open(o Options) (*DB, error) {
 	db.disk.opened.Store(true)
 	db.disk.layBallast()
 	return db, nil
+}
+
+// dropOptions removes the note that Pebble makes of its options at each start. It has no checksum, so no scrub could find
+// rot in it, and Pebble refuses to open beside one that it cannot parse. What is not removed is at worst that.
+func dropOptions(files vfs.FS, dir string) {
+	names, _ := files.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			_ = files.Remove(files.PathJoin(dir, name))
+		}
+	}
 }
 
 func pebbleOptions(d *disk) *pebble.Options {
