@@ -36,6 +36,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [32](32-a-floor-that-was-loosened.md) A floor that was loosened, and put back
 - [33](33-stuck-tables-and-hung-disks.md) Tables that would not close, and disks that hang
 - [34](34-one-checker.md) One checker for every kind of run
+- [35](35-faults-from-a-seed.md) Faults from a seed
 - [36](36-simulation.md) Simulation: whole nodes on a seeded runtime
 - [37](37-fuzzers.md) Fuzzers, and the inventory of decoders
 - [38](38-scenarios.md) Scenarios: how others lost data
