@@ -10,9 +10,9 @@ import (
 )
 
 // powerOnSlowDisks cuts all power as a commit is acknowledged, while the stores or the logs are so slow that a sync
-// which was not waited for has seldom ended.
+// which was not waited for has not ended.
 func powerOnSlowDisks(s *scene) {
-	disk := rig.Disk{Folder: pick(s.dice, "store", "store", "meta"), Slow: 2 * s.Tick}
+	disk := rig.Disk{Folder: pick(s.dice, "store", "store", "meta"), SlowSync: 2 * s.Tick}
 	for _, node := range s.claimAll() {
 		s.ail(node, disk)
 	}
@@ -38,7 +38,7 @@ func commitAfterRepair(s *scene) {
 		return
 	}
 	release := s.holdCommits(gateways[0])
-	s.sleep(2 * s.Tick)
+	s.put(gateways[0], "held", s.wholeBlock(), 6*s.Tick)
 	s.down(byKill, store)
 	s.wipe(store)
 	s.up(store)
@@ -49,7 +49,7 @@ func commitAfterRepair(s *scene) {
 func uploadDuringErase(s *scene) {
 	const path = "again"
 	keep := s.aimAtExpiring()
-	gateways, content := s.outsiders(1), check.Content{Seed: s.Uint64() >> 17, Size: 100} // Higher seeds stand for bytes that are put only once.
+	gateways, content := s.outsiders(1), s.wholeBlock()
 	if keep == 0 || len(gateways) == 0 {
 		return
 	}
@@ -66,11 +66,17 @@ func uploadDuringErase(s *scene) {
 	release()
 }
 
+// wholeBlock is never re-coded, which would replace a shard that it lacks before anyone had seen that.
+// Its seed is below those that the checker takes for bytes that are put only once.
+func (s *scene) wholeBlock() check.Content {
+	return check.Content{Seed: s.Uint64() >> 17, Size: 256 << 10}
+}
+
 // holdCommits cuts a gateway off from the leader, with commits under way. release waits until their lease is about to end.
 func (s *scene) holdCommits(gateway string) (release func()) {
 	var heal func()
 	var until time.Time
-	s.launch([]string{gateway, gateway, gateway}, func() {
+	s.launch([]string{gateway}, func() {
 		heal, until = s.oneWay([]string{gateway}, s.voters[:1], rig.Link{Cut: true}), time.Now().Add(s.between(s.LeaseLife*2/3, s.LeaseLife))
 	})
 	return func() {

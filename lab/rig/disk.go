@@ -16,6 +16,8 @@ type Disk struct {
 	Folder string `json:"folder,omitempty"`
 	// Slow is the most that a write or a sync takes. A read takes up to a tenth of it.
 	Slow time.Duration `json:"slow,omitempty"`
+	// SlowSync is what every sync takes on top of that, while writes go to a cache.
+	SlowSync time.Duration `json:"slow_sync,omitempty"`
 	// Hung makes every call wait until the disk is set anew.
 	Hung bool `json:"hung,omitempty"`
 	// Full reports no free space, and refuses new files and all that would make a file longer.

@@ -71,3 +71,23 @@ func TestAHungCallEndsWithTheHangAndASlowOneByItself(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowSyncHoldsUpNoWriteAndEndsWhenTheDiskIsSetAnew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := NewFS(vfs.NewMem(), 1)
+		disk.Set(Disk{SlowSync: time.Minute})
+		file, err := disk.Create("file", vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		time.AfterFunc(90*time.Second, func() { disk.Set(Disk{}) })
+		_, err = file.Write([]byte("x"))
+		if err = errors.Join(err, file.Sync()); err != nil || time.Since(began) != time.Minute {
+			t.Fatalf("a write and a sync took %v: %v", time.Since(began), err)
+		}
+		if err := file.Sync(); err != nil || time.Since(began) != 90*time.Second {
+			t.Fatalf("the second sync ended after %v: %v", time.Since(began), err)
+		}
+	})
+}

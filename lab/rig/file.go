@@ -2,6 +2,7 @@ package rig
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -64,7 +65,12 @@ func (f *file) Preallocate(offset, length int64) error {
 }
 
 func (f *file) sync(sync func() error) error {
-	if f.fs.disk.happens(f.fs.enter(f.path, changing).FailSyncs) {
+	_, changed := f.fs.disk.get()
+	disk := f.fs.enter(f.path, changing)
+	if disk.SlowSync > 0 {
+		await(time.Now().Add(disk.SlowSync), changed, nil)
+	}
+	if f.fs.disk.happens(disk.FailSyncs) {
 		return failure("sync", f.path, syscall.EIO)
 	}
 	return sync()
