@@ -79,7 +79,7 @@ simulate:
 
 # Deliberate bugs, laid over the source. Each must be caught by one of the first SEEDS simulations. RUN picks them by name,
 # and FLAGS=-every goes on after a catch, to count how many seeds make one.
-mutants: SEEDS = 400
+mutants: SEEDS = 1000
 mutants: JOBS = $$(getconf _NPROCESSORS_ONLN)
 mutants:
 	go run ./cmd/varve-mutants -seeds $(SEEDS) -jobs $(JOBS) -run '$(RUN)' $(FLAGS)

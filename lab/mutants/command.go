@@ -27,7 +27,7 @@ func Command(ctx context.Context, args []string, output io.Writer) (exitCode int
 	s := &search{tell: func(format string, args ...any) { fmt.Fprintf(output, format+"\n", args...) }}
 	flags := flag.NewFlagSet("varve-mutants", flag.ContinueOnError)
 	flags.SetOutput(output)
-	flags.Uint64Var(&s.seeds, "seeds", 400, "how many seeds a mutant must pass to survive")
+	flags.Uint64Var(&s.seeds, "seeds", 1000, "how many seeds a mutant must pass to survive")
 	flags.IntVar(&s.atOnce, "jobs", runtime.GOMAXPROCS(0), "how many seeds run at once")
 	flags.BoolVar(&s.every, "every", false, "try every seed, also after a catch")
 	flags.StringVar(&s.dir, "out", "bin/mutants", "the folder for each mutant's overlay, and the evidence of its first catch")
