@@ -42,15 +42,19 @@ func edits() []edit {
 		// The seed chooses who runs next, and the clock moves when nobody can.
 		{"runtime/proc.go", "func runqput(pp *p, gp *g, next bool) {\n", "§\tif simReady(gp) {\n\t\treturn\n\t}\n"},
 		{"runtime/proc.go", "func globrunqput(gp *g) {\n", "§\tif simReady(gp) {\n\t\treturn\n\t}\n"},
+		{"runtime/proc.go", "now, pollUntil, _ := pp.timers.check(0, nil)", "now, pollUntil := faketime, int64(0)"},
 		{"runtime/proc.go", "\t// Poll network.\n", "\tif gcphase == _GCoff {\n\t\tif gp := simNext(pp); gp != nil {\n\t\t\treturn gp, false, false\n\t\t}\n\t\tgoto top\n\t}\n§"},
-		{"runtime/time.go", "\t\tif t.isFake {\n\t\t\t// Re-randomize", "\t\tsim.timers++\n\t\tt.rand = sim.timers\n§"},
 		{"sync/mutex.go", "func (m *Mutex) Lock() {\n", "func simMaybeYield()\n\n§\tsimMaybeYield()\n"},
 		{"sync/rwmutex.go", "func (rw *RWMutex) RLock() {\n", "§\tsimMaybeYield()\n"},
+		// Timers of one instant fire in the order in which they were made, whatever else has been in their heap.
+		{"runtime/time.go", "\tlockInit(&t.mu, lockRankTimer)\n", "§\tsim.timers++\n\tt.rand = sim.timers\n"},
 
 		// The seed gives all randomness: math/rand, the order of maps, select. What comes before it is the same in every run.
 		{"runtime/rand.go", "\tglobalRand.state.Init(*seed)\n", "\tclear(seed[:])\n§"},
 		{"runtime/rand.go", "func rand() uint64 {\n", "§\tif getg().simProcess != 0 {\n\t\treturn simRand()\n\t}\n"},
 		{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "simRandn(uint32(norder + 1))"},
+		// Protobuf varies the spaces in its JSON by a hash of the program's file, if it can find that.
+		{"os/executable.go", "\treturn executable()\n", "\treturn \"\", ErrNotExist\n"},
 		// All pointers into the heap hash alike, so that a line of logging more does not change the order of a map of them.
 		// A table of such keys could not be split, so tables may grow large.
 		{"runtime/alg.go", "\t\tcpu.X86.HasAES && // AESENC\n", "\t\tfalse &&\n"},
@@ -60,6 +64,8 @@ func edits() []edit {
 		// If collecting garbage emptied the pools, or set a timer to give memory back, it would show.
 		{"runtime/mgcscavenge.go", "func (s *scavengerState) wake() {\n", "§\tif true {\n\t\treturn\n\t}\n"},
 		{"runtime/mgc.go", "\tif poolcleanup != nil {\n", "\tif false {\n"},
+		// So it would if a goroutine could give way where package unique makes anew what was collected.
+		{"unique/canonmap.go", "\t\"sync\"\n", "\t\"internal/sync\"\n"},
 
 		// A dead process has no tickers, holds no memory by its stacks, and is left out of their dumps.
 		{"runtime/time.go", "\tif t.period > 0 {\n\t\t// Leave in heap", "\tprocess := t.simProcess\n\tif t.period > 0 && !simDead(process) {\n\t\t// Leave in heap"},
