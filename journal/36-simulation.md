@@ -11,7 +11,7 @@ real client, the faults of `lab/faults` and the checker of `lab/check` in one pr
 | `testing/synctest` | On paper only. A wait for a mutex is not idle to it, and Pebble and the store hold locks across calls to the disk. It does not fix the order of goroutines, and cannot stop one. |
 | A few changes laid over Go's runtime, for this one build | Chosen. |
 
-`lab/simulation/toolchain` replaces about two dozen pieces of text in Go's source as it builds, and adds one file. The program has one thread and no preemption.
+`lab/simulation/toolchain` replaces about thirty pieces of text in Go's source as it builds, and adds one file. The program has one thread and no preemption.
 The seed draws the next goroutine from those that are ready, and may also switch before any lock. The clock jumps when none is ready. Every goroutine and timer belongs
 to a *process*, which can be paused, killed or given its own wall clock. A killed node runs no further instruction, not even a deferred one.
 
@@ -26,6 +26,8 @@ hash alike, pools are never emptied, and garbage is collected while the simulati
 that overflowed a counter in Go's maps, and failed 3 seeds of 585.
 
 59 seeds ran three times each on 32 cores with a load average over 100, and every trace was the same. `make test` compares 8 seeds between two builds that collect garbage at different times.
+That test failed at first, in 7 seeds of 8. Two guesses about the heap of timers changed nothing, and stay as precautions. Printing every draw found the cause: package `unique` takes a lock when it makes anew what
+was collected. It also showed that protobuf varies the spaces in its JSON by a hash of the program's file.
 
 A seed does **not** replay:
 
@@ -60,6 +62,7 @@ One early seed spun without ever moving the clock, so that no garbage was collec
 | 585 | 8 | | 3 by the map's counter; 3 inconclusive, as the operator asked a node that could not answer; 2 disks called healed too soon |
 | 1,470 | 1 | two dead nodes that kept each other from being removed | |
 | 60 | 1 | a transaction that deleted a folder missed a file that had come and gone there | |
+| 675 | 1 | | inconclusive: a group rightly waited for `node rm` through nearly the whole run, as the operator comes only after the faults |
 
 Each was on a later commit, with the failures before it fixed. None lost an acknowledged write or returned wrong bytes. The slow learner was luck: a disk's usual time for a sync is drawn with the same rare
 long tail as each single sync, so a few machines are slow for good. That was not meant, and it stays.
