@@ -63,6 +63,7 @@ One early seed spun without ever moving the clock, so that no garbage was collec
 | 1,470 | 1 | two dead nodes that kept each other from being removed | |
 | 60 | 1 | a transaction that deleted a folder missed a file that had come and gone there | |
 | 675 | 1 | | inconclusive: a group rightly waited for `node rm` through nearly the whole run, as the operator comes only after the faults |
+| 280 | 1 | | inconclusive: one namespace made a single version |
 
 Each was on a later commit, with the failures before it fixed. None lost an acknowledged write or returned wrong bytes. The slow learner was luck: a disk's usual time for a sync is drawn with the same rare
 long tail as each single sync, so a few machines are slow for good. That was not meant, and it stays.
