@@ -3,6 +3,8 @@ package faults
 
 import (
 	"cmp"
+	"context"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -65,10 +67,22 @@ func open(t *testing.T, binary string) *processes.Site {
 	return site
 }
 
+// atLoadsEnd is a log that spares a run which has failed its long wait for the read-back.
+type atLoadsEnd func()
+
+func (end atLoadsEnd) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "the load has stopped") {
+		end()
+	}
+	return len(line), nil
+}
+
 func mustFail(t *testing.T, site faults.Site, config faults.Config, with string) {
 	t.Helper()
-	config.Load = load()
-	if result := faults.Run(t.Context(), site, config); result.Err() == nil || !regexp.MustCompile(with).MatchString(result.Err().Error()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config.Load, config.Log = load(), slog.New(slog.NewTextHandler(atLoadsEnd(cancel), nil))
+	if result := faults.Run(ctx, site, config); result.Err() == nil || !regexp.MustCompile(with).MatchString(result.Err().Error()) {
 		t.Fatalf("the run ended with %v, not %q:\n%s", result.Err(), with, result.ScheduleText())
 	}
 }
