@@ -38,6 +38,7 @@ All were on 12 cores of a machine whose load average was mostly over 100. Three 
 | seeds 101 to 109, only disks | 7 of 9 | 103 and 109: the schedule's mistake. A node refused a disk that failed within 0.3 s of its start |
 | seeds 13 to 24 | 11 of 12 | 22: the schedule's mistake. It called the cluster healed 0.9 s after a store's syncs had failed, before `status` showed it |
 | seeds 25 to 30 | 5 of 6 | 26: Pebble's options, below |
+| seeds 31 and 32, 2 minutes, after all the fixes below | 2 of 2 | |
 | seeds 201 to 203, 7 nodes, under the race detector | 1 of 3 | slow listings, below. No race was reported. We stopped a fourth |
 | 300 simulated seeds, kept to rot, disks and members | 294 | 50035 and 50146: the identity. 50049: a first start. 50056: two dead nodes. 50107: a slow voter. 50019: inconclusive |
 | 240 of those again, after the fixes for the first four | 240 | |
