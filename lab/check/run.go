@@ -193,6 +193,13 @@ func (r *Run) Progress() Progress {
 	return Progress{r.calls.Load(), r.answered.Load(), r.commits.Load()}
 }
 
+// HasRepaired reports whether any node has yet been seen to repair a shard.
+func (r *Run) HasRepaired() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.record.Work[MetricRepaired] > 0
+}
+
 // Probe writes and lists a namespace while the caller knows what must come of that: ExpectSuccess, within ProbeRetryBudget, if it
 // has a majority and stores enough; or ExpectRefusal, explicit and in bounded time, if it has no majority until Probe returns.
 // It goes through the gateways that are named, which must be running and in reach of the clients, or else through all that answer.

@@ -24,7 +24,7 @@ type Config struct {
 	// Only keeps to the faults, or families of faults, with these names. Empty means all.
 	Only []string
 	Load check.Load
-	// MustRepair makes a run inconclusive unless shards were repaired, and so adds a lost disk to one that drew none.
+	// MustRepair makes a run inconclusive unless shards were repaired, and so adds a lost disk to one that has not seen that.
 	MustRepair bool
 	// Floors say what a conclusive run needs. Nil means check.FloorsOf.
 	Floors func(*check.Record) check.Floors
@@ -98,7 +98,8 @@ func (n *nemesis) play(p *plan, config Config) {
 	if !whole && n.ctx.Err() == nil {
 		n.heal()
 	}
-	if config.MustRepair && n.result.Wipes == 0 && n.ctx.Err() == nil {
+	// A disk that was lost early may have held nothing.
+	if config.MustRepair && (n.result.Wipes == 0 || !n.watch.HasRepaired()) && n.ctx.Err() == nil {
 		p.deck, p.solos, p.counts = []entry{{name: "empty-disk", play: returnEmpty}}, nil, []int{1}
 		n.round(p, true)
 		n.heal()
