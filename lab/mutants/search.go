@@ -8,14 +8,19 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/lab/simulation"
 )
 
-// trueCode stands where a mutant's name would, for the program that has no edits.
-const trueCode = "true-code"
+const (
+	// trueCode stands where a mutant's name would, for the program that has no edits.
+	trueCode = "true-code"
+	// thrashLimit gives a seed up, as no catch. One takes seconds, unless its bug sets replicas fighting for ever.
+	thrashLimit = 2 * time.Minute
+)
 
 // hunt is the search for one mutant.
 type hunt struct {
@@ -66,7 +71,7 @@ func (s *search) run(ctx context.Context) error {
 	return workers.Wait()
 }
 
-// next serves the open hunts in turn. Seeds that have begun are seen through, so the lowest catch is the same in every run.
+// next serves the open hunts in turn. Seeds that have begun are seen through, so the lowest catch is found.
 func (s *search) next() (next *hunt, seed uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -83,8 +88,12 @@ func (s *search) next() (next *hunt, seed uint64) {
 }
 
 func (s *search) try(ctx context.Context, h *hunt, seed uint64) error {
-	result, err := s.simulate(ctx, h.name, seed)
-	if err != nil {
+	limited, cancel := context.WithTimeout(ctx, thrashLimit)
+	defer cancel()
+	result, err := s.simulate(limited, h.name, seed)
+	if limited.Err() != nil && ctx.Err() == nil {
+		result = simulation.Result{Failure: fmt.Sprintf("it still ran after %v", thrashLimit)}
+	} else if err != nil {
 		return err
 	}
 	promise := h.caughtBy(result)
