@@ -105,12 +105,33 @@ func (n *nemesis) attend(ctx context.Context) {
 				named[node] = time.Now()
 			case time.Since(named[node]) > n.DownAfter:
 				delete(named, node)
-				n.locked(func() { n.result.Waits++ })
+				cause := n.causeOfWait(node)
+				n.say(operator, "a group waits for %s: %s", node, cause)
+				n.locked(func() { n.result.Waits[cause]++ })
 				_ = n.remove(node) // If the wait goes on, it is tried again.
 				n.refill(operator, false)
 			}
 		}
 	}
+}
+
+// causeOfWait says what a node has lost, and the worst that has befallen any other since the last healing. That other need
+// not be in the group that waits, so a wait beside a crash may be needless too.
+func (n *nemesis) causeOfWait(node string) string {
+	loss := "an empty, old or failing disk"
+	if n.look(node).since.rotten {
+		loss = "rot"
+	}
+	beside := func(befallen func(sinceHealing) bool) bool {
+		return len(n.where(func(m *member) bool { return m.Name != node && befallen(m.since) })) > 0
+	}
+	switch {
+	case beside(func(s sinceHealing) bool { return s.crashed }):
+		return loss + ", beside a crash"
+	case beside(func(s sinceHealing) bool { return s.lostShards && s.restarted }):
+		return loss + ", beside another harmed disk"
+	}
+	return loss + ", beside no crash"
 }
 
 func names(status client.Status, code, culprit string) bool {

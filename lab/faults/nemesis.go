@@ -66,7 +66,8 @@ type sinceHealing struct {
 	lostShards, lostReplicas bool
 	// rotten says that only a scrub may find the loss, and failed that its disk gave errors, so that it may ask for a restart.
 	rotten, failed bool
-	restarted      bool
+	// restarted says that it may have been on probation, and crashed that it was ended with no clean stop.
+	restarted, crashed bool
 	// fragile says that its disk gave errors when it may have been starting, as a new incarnation too.
 	fragile bool
 }
@@ -151,7 +152,8 @@ func (n *nemesis) end(who string, how ending, nodes ...string) {
 	n.say(who, "%s %v", how, nodes)
 	begun := n.watch.Now()
 	n.each(nodes, func(node string) (err error) {
-		switch was := n.look(node); {
+		was := n.look(node)
+		switch {
 		case how == byPowerOff:
 			err = n.site.PowerOff(node)
 		case how == byStop && was.running:
@@ -163,7 +165,9 @@ func (n *nemesis) end(who string, how ending, nodes ...string) {
 			}
 		}
 		err = errors.Join(err, n.site.Kill(node))
-		n.edit(node, func(m *member) { m.running, m.paused = false, false })
+		n.edit(node, func(m *member) {
+			m.running, m.paused, m.since.crashed = false, false, m.since.crashed || was.running && how != byStop
+		})
 		n.noteOut(node, string(how), begun)
 		return err
 	})

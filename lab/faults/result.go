@@ -3,6 +3,8 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,8 +21,10 @@ type Result struct {
 	Schedule []Step
 	// Faults counts the scenes that were played, by name.
 	Faults map[string]int
-	// Healings counts the times that the cluster became whole again, and Waits those that needed `node rm` under rule 8.
-	Healings, Waits int
+	// Healings counts the times that the cluster became whole again, and Extensions the rounds that were added since too little had succeeded.
+	Healings, Extensions int
+	// Waits counts the times that the operator gave `node rm` for a wait under rule 8, by cause.
+	Waits map[string]int
 	// Wipes counts the disks that were emptied or destroyed, and Probes the times that a namespace had to answer or to refuse.
 	Wipes, Probes int
 	// Calls counts what the clients sent.
@@ -44,11 +48,13 @@ func (r *Result) Err() error {
 }
 
 // FaultCount is the sum of Faults.
-func (r *Result) FaultCount() (count int) {
-	for _, played := range r.Faults {
-		count += played
+func (r *Result) FaultCount() int { return total(r.Faults) }
+
+func total(counts map[string]int) (all int) {
+	for _, count := range counts {
+		all += count
 	}
-	return count
+	return all
 }
 
 // ScheduleText has a line for each step, on the clock of the record.
@@ -62,8 +68,11 @@ func (r *Result) ScheduleText() string {
 
 // Summary gives the counts on one line.
 func (r *Result) Summary() string {
-	line := fmt.Sprintf("%d faults of %d kinds in %v, %d healings, %d waits for node rm, %d probes",
-		r.FaultCount(), len(r.Faults), r.Played.Round(time.Second), r.Healings, r.Waits, r.Probes)
+	line := fmt.Sprintf("%d faults of %d kinds in %v, %d healings, %d added rounds, %d probes, %d waits for node rm",
+		r.FaultCount(), len(r.Faults), r.Played.Round(time.Second), r.Healings, r.Extensions, r.Probes, total(r.Waits))
+	for _, cause := range slices.Sorted(maps.Keys(r.Waits)) {
+		line += fmt.Sprintf(" (%d: %s)", r.Waits[cause], cause)
+	}
 	if r.Verdict == nil {
 		return line
 	}

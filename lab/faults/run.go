@@ -19,17 +19,26 @@ import (
 type Config struct {
 	// Seed fixes the load and the draws. Whom they hit also depends on who leads at the time.
 	Seed uint64
-	// For is how long new rounds of faults begin. The last round, a healing and the read-back come on top.
+	// For is how long new rounds of faults begin. The last round, a healing and the read-back come on top, and
+	// a few more rounds if too little has succeeded.
 	For time.Duration
 	// Only keeps to the faults, or families of faults, with these names. Empty means all.
 	Only []string
 	Load check.Load
 	// MustRepair makes a run inconclusive unless shards were repaired, and so adds a lost disk to one that has not seen that.
 	MustRepair bool
-	// Floors say what a conclusive run needs. Nil means check.FloorsOf.
+	// Floors say what a conclusive run needs. Nil means check.FloorsOf. It is also asked before the end,
+	// of a record that has only the load and its length so far.
 	Floors func(*check.Record) check.Floors
 	// Log gets the schedule as it is played. Nil discards it.
 	Log *slog.Logger
+}
+
+func (c Config) floorsOf(record *check.Record) check.Floors {
+	if c.Floors != nil {
+		return c.Floors(record)
+	}
+	return check.FloorsOf(record)
 }
 
 // Run puts a site's cluster under load and faults, heals it, and judges what the clients saw.
@@ -37,7 +46,7 @@ func Run(ctx context.Context, site Site, config Config) *Result {
 	n := &nemesis{
 		Traits: site.Traits(), site: site, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
 		quota: map[string]int{}, groups: map[string][]string{}, links: map[[2]string]rig.Link{}, rewiring: make(chan struct{}, 1),
-		result: &Result{Seed: config.Seed, Faults: map[string]int{}},
+		result: &Result{Seed: config.Seed, Faults: map[string]int{}, Waits: map[string]int{}},
 	}
 	n.ctx, n.fail = context.WithCancelCause(ctx)
 	defer n.fail(nil)
@@ -100,10 +109,12 @@ func (n *nemesis) play(p *plan, config Config) {
 	}
 	// A disk that was lost early may have held nothing.
 	if config.MustRepair && (n.result.Wipes == 0 || !n.watch.HasRepaired()) && n.ctx.Err() == nil {
-		p.deck, p.solos, p.counts = []entry{{name: "empty-disk", play: returnEmpty}}, nil, []int{1}
-		n.round(p, true)
+		loss := *p
+		loss.deck, loss.solos, loss.counts = []entry{{name: "empty-disk", play: returnEmpty}}, nil, []int{1}
+		n.round(&loss, true)
 		n.heal()
 	}
+	n.extend(p, config)
 }
 
 // round plays a few scenes that overlap, most of them on one group.
@@ -155,10 +166,7 @@ func (n *nemesis) finish(ctx context.Context, config Config) {
 		defer cancel()
 	}
 	record := n.watch.Finish(ctx)
-	floors := check.FloorsOf(record)
-	if config.Floors != nil {
-		floors = config.Floors(record)
-	}
+	floors := config.floorsOf(record)
 	if !config.MustRepair {
 		delete(floors, check.ShardsRepaired)
 	}

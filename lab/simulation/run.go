@@ -36,9 +36,13 @@ func (s *site) run(ctx context.Context, seed uint64) Result {
 		Trace: fmt.Sprintf("%016x", s.trace.hash), Simulated: time.Since(s.trace.began), Faults: played.Faults,
 		Counts: map[string]int{
 			"calls by clients": int(played.Calls), "faults": played.FaultCount(), "healings": played.Healings,
+			"rounds added since too little had succeeded": played.Extensions,
 			"messages": s.trace.messages, "changes to disks": s.trace.changes, "runs of nodes": s.processes - labProcess,
 			"losses of power with something unsynced": s.unsyncedLosses,
 		},
+	}
+	for cause, count := range played.Waits {
+		result.Counts["waits for node rm: "+cause] = count
 	}
 	// The nodes must not go on, and fill the log, while the evidence is written.
 	for _, m := range s.machines {

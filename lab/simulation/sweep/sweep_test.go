@@ -85,6 +85,24 @@ func TestSeedsKeepEveryPromiseAndReplay(t *testing.T) {
 	}
 }
 
+// Neither seed has a schedule, so each is short of versions when that ends. Seed 1 needs 12, and seed 2 can never have enough.
+func TestARunThatDidTooLittleGoesOnForABoundedTimeAndMayStillBeInconclusive(t *testing.T) {
+	const path, usual = "../run.go", "For: faultsFor, Load: s.settings.Load, MustRepair: true,"
+	const starved = `Load: s.settings.Load, Floors: func(*check.Record) check.Floors { return check.Floors{"versions": []int{12, 1e6}[seed-1]} },`
+	source := read(t, path)
+	if !strings.Contains(source, usual) {
+		t.Fatalf("%s no longer says %q", path, usual)
+	}
+	outcomes := run(t, build(t, path, strings.Replace(source, usual, starved, 1)), 2, 0)
+	const added = "rounds added since too little had succeeded"
+	if o := outcomes[1]; o.Failure != "" || o.Counts[added] == 0 {
+		t.Errorf("a run that could reach its floor added %d rounds, and ended with %q", o.Counts[added], o.Failure)
+	}
+	if o := outcomes[2]; !o.Inconclusive || !strings.Contains(o.Failure, "but 1000000 are needed") || o.Counts[added] != 3 || o.Counts["healings"] != 3 {
+		t.Errorf("a run that could not reach its floor added %d rounds, and ended with %q", o.Counts[added], o.Failure)
+	}
+}
+
 func TestProcessesStandStillAndHangsCrashesAndStraysAreFailures(t *testing.T) {
 	outcomes := run(t, build(t, "../../../cmd/varve-simulate/seed.go", read(t, "testdata/kernel.go")), 5, 1)
 	// Ticks and timers so far, after 10 s each of running, a pause, running, and death. A tick waits in its channel during the pause.
