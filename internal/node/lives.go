@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -27,7 +28,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	lock, err := lockDirectory(config.FS, config.Dir)
 	if err != nil {
-		return err
+		return cannotStart(err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
 	if config.Listener == nil {
@@ -60,6 +61,9 @@ func Run(ctx context.Context, config Config) (err error) {
 			continue
 		}
 		if !renew || renewals == maxRenewals {
+			if err != nil && !n.served && !n.stopping {
+				return cannotStart(err)
+			}
 			return err
 		}
 		if unfit = &found; ctx.Err() != nil {
@@ -67,6 +71,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}
 }
+
+// cannotStart tells a node that refused to begin a life from one that gave up while it served.
+func cannotStart(err error) error { return fmt.Errorf("cannot start: %w", err) }
 
 // run is one life.
 func (n *node) run(ctx context.Context) (err error) {

@@ -59,8 +59,8 @@ type node struct {
 	newborn bool
 	// resumable says that this life's replicas were stopped by a hang and forgot nothing, and resumed that the last one's were.
 	resumable, resumed bool
-	// stopping says that the life ends because it was asked to.
-	stopping bool
+	// served says that the life has got as far as serving, and stopping that it ends because it was asked to.
+	served, stopping bool
 	// closers run last to first.
 	closers []func() error
 }
@@ -199,6 +199,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	}
 	fleet.Serve(parts.Net, parts.Host)
 	front.open(running)
+	n.served = true
 	n.Log.Info("serving", "name", identity.Node.Name, "address", n.record.Address, "cluster", identity.ClusterId,
 		"node", identity.Node.Id, "incarnation", identity.Node.Incarnation, "roles", roles(n.record))
 	group, ctx := errgroup.WithContext(ctx)

@@ -47,6 +47,8 @@ type nemesis struct {
 type member struct {
 	Node
 	running, paused, hasImage bool
+	// badImage says that its image may hold a log that has rotted.
+	badImage bool
 	// claimed keeps other scenes from its process and its disk.
 	claimed bool
 	disk    rig.Disk
@@ -70,6 +72,8 @@ type sinceHealing struct {
 	restarted, crashed bool
 	// fragile says that its disk gave errors when it may have been starting, as a new incarnation too.
 	fragile bool
+	// badLog says that its Raft log has rotted, or lay on a disk whose reads failed.
+	badLog bool
 }
 
 func (n *nemesis) locked(do func()) {
@@ -193,11 +197,15 @@ func fails(disk rig.Disk) bool {
 }
 
 // heedEndings fails the run if a node has ended, unless it was removed, or refused to start on a disk that was failing.
+// A replica may stop for a log that it cannot read only if that log was harmed.
 func (n *nemesis) heedEndings() {
 	for _, e := range n.site.Ended() {
 		m := n.look(e.Node)
+		if e.UnreadableLog && m.since.badLog {
+			continue
+		}
 		byDisk := strings.Contains(e.Why, syscall.EIO.Error()) || strings.Contains(e.Why, syscall.ENOSPC.Error())
-		excused := m.removing && strings.Contains(e.Why, "removed") || m.since.fragile && byDisk
+		excused := m.removing && strings.Contains(e.Why, "removed") || m.since.fragile && byDisk && strings.HasPrefix(e.Why, "cannot start: ")
 		n.say(e.Node, "has ended: %s", e.Why)
 		if e.Panicked || !excused {
 			n.fail(fmt.Errorf("node %s panicked or ended unasked: %s", e.Node, e.Why))

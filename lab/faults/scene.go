@@ -200,6 +200,7 @@ func (s *scene) ail(node string, disk rig.Disk) (cure func()) {
 		s.edit(node, func(m *member) {
 			m.disk, m.since.failed = disk, m.since.failed || fails(disk)
 			m.since.fragile = m.since.fragile || fails(disk) && m.since.restarted
+			m.since.badLog = m.since.badLog || disk.FailReads > 0 && disk.Folder != "store"
 		})
 		s.must(s.site.SetDisk(node, disk))
 	}

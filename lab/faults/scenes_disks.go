@@ -21,7 +21,7 @@ func (s *scene) takeImage(node string) {
 	}
 	s.say(s.name, "take an image of %s", node)
 	s.must(s.site.Image(node))
-	s.edit(node, func(m *member) { m.hasImage = true })
+	s.edit(node, func(m *member) { m.hasImage, m.badImage = true, m.since.badLog && m.since.rotten })
 	if !s.look(node).running {
 		s.up(node)
 		s.sleep(s.election())
@@ -31,6 +31,7 @@ func (s *scene) takeImage(node string) {
 func (s *scene) restore(node string) {
 	s.say(s.name, "restore the image of %s", node)
 	s.must(s.site.Restore(node))
+	s.edit(node, func(m *member) { m.since.badLog = m.since.badLog || m.badImage })
 }
 
 func returnEmpty(s *scene) {

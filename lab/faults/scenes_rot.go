@@ -67,12 +67,18 @@ func (s *scene) rotFolder() string {
 func (s *scene) rot(node, folder string, harm func(files vfs.FS, path string, data []byte) error) {
 	const maxFiles = 40
 	s.touch(node)
-	s.edit(node, func(m *member) { m.since.rotten, m.since.restarted = true, true }) // It may open its parts anew.
+	s.edit(node, func(m *member) { m.since.rotten = true })
 	files, dir := s.site.Files(node)
 	paths := s.shuffled(listFiles(files, files.PathJoin(dir, folder), folder != "."))
 	left := pick(s.dice, 1, 3, maxFiles)
 	for _, path := range paths {
 		if data := bytes.TrimRight(readFile(files, path), "\x00"); len(data) > 0 && left > 0 {
+			under := func(part string) bool { return strings.HasPrefix(path, files.PathJoin(dir, part)+"/") }
+			s.edit(node, func(m *member) {
+				// Only for these does a running node open its parts anew.
+				m.since.restarted = m.since.restarted || under("store/index") || under("meta")
+				m.since.badLog = m.since.badLog || under("meta/log")
+			})
 			s.must(harm(files, path, data))
 			left--
 		}

@@ -72,6 +72,8 @@ type Ending struct {
 	Node string
 	// Panicked says that it did not end in good order. It may still run, if the panic was recovered from.
 	Panicked bool
+	// UnreadableLog says that the panic was Raft's way to report that, and has stopped only one replica.
+	UnreadableLog bool
 	// Why is its error, or the panic with its stack.
 	Why string
 }

@@ -38,10 +38,10 @@ func (w panicWatch) Handle(ctx context.Context, record slog.Record) error {
 	if record.Level >= slog.LevelWarn {
 		text := record.Message
 		record.Attrs(func(a slog.Attr) bool { text += " " + a.String(); return true })
-		// A panic is also how Raft reports that its log could not be read, which stops one replica as it should.
+		// A panic is also how Raft reports that its log could not be read, which is right if the log was harmed.
 		unreadable := strings.Contains(text, "panic: read segment") || strings.Contains(text, "panic: the Raft log is damaged")
-		if strings.Contains(text, "panic: ") && !unreadable || strings.Contains(text, "panic serving") {
-			w.site.endings = append(w.site.endings, faults.Ending{Node: w.node, Panicked: true, Why: text})
+		if strings.Contains(text, "panic: ") || strings.Contains(text, "panic serving") {
+			w.site.endings = append(w.site.endings, faults.Ending{Node: w.node, Panicked: true, UnreadableLog: unreadable, Why: text})
 		}
 	}
 	return w.Handler.Handle(ctx, record)
