@@ -31,7 +31,7 @@ type twins struct {
 	maker        rig
 	transactions []string
 	log          [][]byte
-	// toldMended is set once a command has said that all packs are mended, which the log must take on trust.
+	// toldMended is set once a command has said that all packs are mended since the newest trouble, which the log must take on trust.
 	toldMended bool
 }
 
@@ -79,7 +79,8 @@ func (w *twins) apply(command []byte) *pb.Result {
 	entry, headBefore := w.entry(command), w.machines[0].header.Head
 	w.log = append(w.log, command)
 	if decoded := new(pb.Command); decoded.UnmarshalVT(command) == nil {
-		w.toldMended = w.toldMended || decoded.GetMended().GetTroubleIndex() > w.machines[0].header.MendedIndex
+		told, h := decoded.GetMended().GetTroubleIndex(), w.machines[0].header
+		w.toldMended = w.toldMended || told == h.TroubleIndex && told > h.MendedIndex
 	}
 	w.reopen(1)
 	for i, m := range w.machines {

@@ -176,10 +176,11 @@ func FuzzPeerAnswers(f *testing.F) {
 		check(f, errors.Join(debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close()))
 	}
 	f.Add(uint64(1), uint16(stores))
+	closeSoon := yardCloser(f)
 	f.Fuzz(func(t *testing.T, seed uint64, users uint16) {
 		l := &liar{random: rand.New(rand.NewPCG(seed, uint64(users)))}
 		y := &yard{wrap: l.tap, busy: true}
-		defer y.closeSoon()
+		defer closeSoon(y)
 		y.build(t, client.Stripe{Data: 2, Parity: 1}, "n1", "n2", "n3", "n4")
 		check(t, y.client.DrainNode(t.Context(), "n4"))
 		doubter := y.stranger(t)

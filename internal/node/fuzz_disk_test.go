@@ -36,6 +36,7 @@ func FuzzNodeDirectories(f *testing.F) {
 	}
 	f.Add([]byte{}, []byte{})
 	f.Add([]byte{2, 1, 1, 0}, []byte{0, 0, 0, 9, 9, 9})
+	closeSoon := yardCloser(f)
 	f.Fuzz(func(t *testing.T, edits, damage []byte) {
 		files := maps.Clone(image)
 		for s := fuzztest.NewScript(edits, 16); s.More(); {
@@ -50,7 +51,7 @@ func FuzzNodeDirectories(f *testing.F) {
 		if len(edits)+len(damage) == 0 {
 			wait = patience
 		}
-		defer y.closeSoon()
+		defer closeSoon(y)
 		p := y.start(t, yardConfig(files.Damaged(fuzztest.NewScript(damage, 18)).Restore(t), "n1"))
 		ctx, cancel := context.WithTimeout(t.Context(), wait)
 		defer cancel()

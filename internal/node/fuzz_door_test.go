@@ -72,7 +72,9 @@ func (y *yard) judge(t *testing.T, response *http.Response, reply []byte) (uncha
 		fallthrough
 	default:
 		plain := []string{errs.Invalid, errs.Conflict, errs.NotFound, errs.Full, errs.Overloaded, errs.Unavailable}
-		if err := decode(reply, failure); err != nil || !slices.Contains(plain, failure.Error.GetCode()) && !failure.Error.GetStaleRequest() {
+		err := decode(reply, failure)
+		forgotten := failure.Error.GetCode() == errs.Unknown && failure.Error.GetStaleRequest()
+		if err != nil || !slices.Contains(plain, failure.Error.GetCode()) && !forgotten {
 			t.Fatalf("the reply is %s, %q (%v)", response.Status, reply, err)
 		}
 	}
@@ -182,10 +184,11 @@ func FuzzMethods(f *testing.F) {
 }
 
 // publishBody writes files in the parts of a publish, which the script may edit, and returns what the paths should hold.
-func publishBody(s *fuzztest.Script) (body []byte, files map[string][]byte) {
+func publishBody(s *fuzztest.Script) (body []byte, files map[string][]byte, edited bool) {
 	add := func(part *varvepb.PublishPart) {
 		if s.Byte() >= 224 {
 			fuzztest.Edit(s, part)
+			edited = true
 		}
 		body = append(binary.AppendUvarint(body, uint64(part.SizeVT())), fuzztest.Encode(part)...)
 	}
@@ -209,7 +212,7 @@ func publishBody(s *fuzztest.Script) (body []byte, files map[string][]byte) {
 		files[fmt.Sprint("f", len(files))] = data
 	}
 	add(&varvepb.PublishPart{Part: &varvepb.PublishPart_Commit{Commit: &varvepb.CommitOptions{}}})
-	return body, files
+	return body, files, edited
 }
 
 // FuzzPublishBodies edits a publish's parts and damages its bytes. Nothing may be applied unless it succeeds, and then each
@@ -220,7 +223,7 @@ func FuzzPublishBodies(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 255, 0, 1, 0, 0}, []byte{})
 	lend := fuzzYard(f)
 	f.Fuzz(func(t *testing.T, script, damage []byte) {
-		body, files := publishBody(fuzztest.NewScript(script, 40))
+		body, files, edited := publishBody(fuzztest.NewScript(script, 40))
 		if len(damage) > 0 {
 			body = fuzztest.Damage(fuzztest.NewScript(damage, fuzztest.DamageBytes), body)
 		}
@@ -231,7 +234,7 @@ func FuzzPublishBodies(f *testing.F) {
 			}
 			sent := slices.Collect(maps.Values(files))
 			for change, err := range y.client.Diff(t.Context(), "tiles", client.DiffOptions{FromRef: "s"}) {
-				if change.Kind == "deleted" {
+				if change.Kind == "deleted" && (edited || len(damage) > 0) {
 					continue // Parts have no checksums of their own, so damage can make another change of a put.
 				}
 				data, _, readErr := y.client.Read(t.Context(), client.Address{Namespace: "tiles", Path: change.Path}, client.ReadOptions{})

@@ -152,6 +152,16 @@ func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error
 	return err
 }
 
+// endsSoon keeps within the ten seconds that the engine gives an input.
+func (p *process) endsSoon() bool {
+	select {
+	case <-p.ended:
+		return true
+	case <-time.After(8 * time.Second):
+		return false
+	}
+}
+
 func TestEveryKindOfPeerRequestIsFuzzed(t *testing.T) {
 	y := &yard{}
 	defer y.close()
@@ -171,8 +181,8 @@ func TestEveryKindOfPeerRequestIsFuzzed(t *testing.T) {
 	}
 }
 
-// FuzzPeerRequests gives every handler of a whole node edited requests. No read may then give a wrong byte. Unless peers
-// are trusted with that kind, which may end the node, it must be answered, and reads must still work.
+// FuzzPeerRequests gives every handler of a whole node edited requests. No read may then give a wrong byte. Each must be
+// answered, and reads must still work. But a kind that peers are trusted with may stop reads, or end the node before it answers.
 func FuzzPeerRequests(f *testing.F) {
 	for which := range uint8(peerRequests) {
 		f.Add(which, []byte{}, []byte{})
@@ -195,9 +205,12 @@ func FuzzPeerRequests(f *testing.F) {
 				y.checkCalm(t)
 				check(t, err)
 				check(t, response.Body.Close())
-			} else if err = s.ask(t.Context(), r, encoded); err != nil && r.reach != governs && (errs.Code(err) == "" || len(edits)+len(suffix) == 0) {
+			} else if err = s.ask(t.Context(), r, encoded); err != nil {
 				y.checkCalm(t)
-				t.Fatalf("the answer is %v", err)
+				unanswered, sound := errs.Code(err) == "", len(edits)+len(suffix) == 0
+				if r.reach == governs && unanswered && !y.nodes[0].endsSoon() || r.reach != governs && (unanswered || sound) {
+					t.Fatalf("the answer is %v", err)
+				}
 			}
 			if r.reach != governs {
 				check(t, y.read(t.Context(), t, ""))

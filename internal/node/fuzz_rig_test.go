@@ -171,18 +171,22 @@ func (y *yard) close() {
 	stopping.Wait()
 }
 
-// closeSoon lets the next input begin while the nodes stop. They may rightly wait for each other for longer than the ten
-// seconds that the engine gives an input.
-func (y *yard) closeSoon() {
-	closed, overdue := make(chan struct{}), time.AfterFunc(2*patience, func() { panic("the nodes do not stop") })
-	go func() {
-		y.close()
-		overdue.Stop()
-		close(closed)
-	}()
-	select {
-	case <-closed:
-	case <-time.After(time.Second):
+// yardCloser returns a function that lets the next input begin while a yard's nodes stop. They may rightly wait for each
+// other for longer than the ten seconds that the engine gives an input. The fuzzer does not end until they have stopped.
+func yardCloser(f *testing.F) (closeSoon func(*yard)) {
+	var closing sync.WaitGroup
+	f.Cleanup(closing.Wait)
+	return func(y *yard) {
+		closed, overdue := make(chan struct{}), time.AfterFunc(2*patience, func() { panic("the nodes do not stop") })
+		closing.Go(func() {
+			y.close()
+			overdue.Stop()
+			close(closed)
+		})
+		select {
+		case <-closed:
+		case <-time.After(time.Second):
+		}
 	}
 }
 
@@ -219,6 +223,7 @@ func (y *yard) read(ctx context.Context, t *testing.T, ref string) error {
 // says that it has left it as it was.
 func fuzzYard(f *testing.F) func(*testing.T, func(*yard) (unchanged bool)) {
 	var kept *yard
+	closeSoon := yardCloser(f)
 	f.Cleanup(func() {
 		if kept != nil {
 			kept.close()
@@ -228,7 +233,7 @@ func fuzzYard(f *testing.F) func(*testing.T, func(*yard) (unchanged bool)) {
 		y := kept
 		defer func() {
 			if kept == nil {
-				y.closeSoon()
+				closeSoon(y)
 			}
 		}()
 		if kept = nil; y == nil {
