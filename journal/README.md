@@ -40,3 +40,4 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [36](36-simulation.md) Simulation: whole nodes on a seeded runtime
 - [37](37-fuzzers.md) Fuzzers, and the inventory of decoders
 - [38](38-scenarios.md) Scenarios: how others lost data
+- [39](39-mutants.md) Mutants: proof that the checks can fail
