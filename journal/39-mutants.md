@@ -39,7 +39,7 @@ Six of the twelve survived the first ten seeds. Two of those were only rare. For
   the power goes. With slow writes and syncs, the new scene still caught nothing in about 55 seeds of the usual mix. Disks can now have slow syncs and quick writes.
 - **Re-coding hid lost shards.** `commit-after-repair` too caught nothing in those seeds, although the stale receipt nearly always passed the gate. We guessed that repair was
   waiting for the gateway that was cut off, and filled that one's disk, to no effect. The scene's files were small, and so were re-coded or overwritten before any audit.
-  With a whole block under a path of its own, 10 of 12 seeds that played only this scene caught it, where 3 had.
+  With a whole block under a path of its own, 10 of 12 seeds that played only this scene caught it, where 5 had, and 3 with the full disk.
 - **No simulation had a stripe that was stronger than its copies**, although the default, 6+3 against three copies, is just that. Clusters of six nodes or more now
   use 2+3 one time in four, with a job that asks for stripes while upkeep packs the copies.
 - **Equal bytes seldom met their own erasure.** The window is a commit's length, so `upload-during-erase` holds the second upload's commit back.
