@@ -42,7 +42,7 @@ func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*
 	if t.answered[node.Id] || !node.Down && rootErr == nil {
 		err = f.checkDrained(ctx, m, node, t.answered[node.Id])
 	} else {
-		response.Notes, err = f.checkDown(ctx, m, node, t, stalledBy(waits, node, t.answered), r.Force)
+		response.Notes, err = f.checkDown(ctx, m, node, t, waitingForAnyDisk(waits, node), r.Force)
 	}
 	if err != nil {
 		return nil, err
@@ -120,7 +120,7 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, node *clusterpb.N
 	if len(why) > 0 && !force {
 		return nil, errs.New(errs.Conflict, "node %s is still needed: %v. Bring it back, or give --force if its disk is truly gone", node.Name, why)
 	}
-	why.addIfAny("these namespaces were waiting for it or for another node that is down, and so could not count their packs", unchecked)
+	why.addIfAny("these namespaces were waiting for it, and so could not count their packs", unchecked)
 	return why, nil
 }
 
@@ -128,22 +128,14 @@ func seats(replicas []uint64, node *clusterpb.Node) bool {
 	return slices.ContainsFunc(replicas, func(replica uint64) bool { return peerOf(replica) == cluster.Peer(node) })
 }
 
-// stalledBy returns the groups that need not count their packs before a node is removed. Those are the ones that wait
-// for any of its incarnations, which its removal gives up. If there are some, so are those that wait for other silent
-// nodes, or two such nodes would each keep the other from being removed.
-func stalledBy(waits []witness.Wait, node *clusterpb.Node, answered map[uint32]bool) []uint64 {
-	var own, others []uint64
+// waitingForAnyDisk is waitingFor with the node's earlier incarnations, which its removal gives up too.
+func waitingForAnyDisk(waits []witness.Wait, node *clusterpb.Node) (waiting []uint64) {
 	for _, wait := range waits {
 		if slices.ContainsFunc(wait.For, func(peer transport.Peer) bool { return peer.Node == node.Id }) {
-			own = append(own, wait.Group)
-		} else if slices.ContainsFunc(wait.For, func(peer transport.Peer) bool { return !answered[peer.Node] }) {
-			others = append(others, wait.Group)
+			waiting = append(waiting, wait.Group)
 		}
 	}
-	if len(own) == 0 {
-		return nil
-	}
-	return append(own, others...)
+	return waiting
 }
 
 // waitingFor returns the groups that wait for a node under rule 8.
