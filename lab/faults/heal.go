@@ -139,8 +139,8 @@ func names(status client.Status, code, culprit string) bool {
 	return slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code == code && word.MatchString(p.Message) })
 }
 
-// remove is `node rm`, never with force: within the protection nothing may depend on the node. One that runs on a new
-// disk stays a member.
+// remove is `node rm`. A node that runs on a new disk stays a member. Within the protection nothing may depend on the node,
+// so force is only for one of several that are gone, when groups that wait for the others cannot count their packs.
 func (n *nemesis) remove(node string) error {
 	n.edit(node, func(m *member) { m.removing = true })
 	var members []client.Node
@@ -148,6 +148,11 @@ func (n *nemesis) remove(node string) error {
 	err := n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) (err error) {
 		_, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{})
 		n.say(operator, "node rm %s: %s", node, outcome(refusal))
+		if gone := n.where(func(m *member) bool { return m.gone }); len(gone) > 1 && slices.Contains(gone, node) &&
+			strings.Contains(outcome(refusal), "is still needed: these namespaces cannot say") {
+			_, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{Force: true})
+			n.say(operator, "node rm --force %s: %s", node, outcome(refusal))
+		}
 		status, err := c.Status(ctx)
 		if members = status.Nodes; err == nil && status.RootLeader == "" {
 			err = errors.New("the root does not answer")
