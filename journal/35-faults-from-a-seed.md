@@ -53,8 +53,8 @@ No run gave a wrong answer or lost an acknowledged commit.
   open (a4003b6, `TestRotInPebblesNoteOfItsOptionsCostsNoRow`).
 - **A node whose first start was cut short ended at every start** if its half-made tables were damaged, since only one that had run set damage aside
   (aceb7d0, `TestANodeWhoseFirstStartWasCutShortSetsDamagedTablesAside`).
-- **Two dead nodes kept each other from being removed,** when different groups waited for them. We first had the operator give `--force`, which was the wrong end to mend, and took
-  that back once `node rm` was fixed (114386f).
+- **Two dead nodes kept each other from being removed,** when different groups waited for them. We had the operator give `--force`, then changed `node rm` instead (114386f), and then took
+  that back: a review showed that it could give up a pack's last copy unasked. So the refusal stays, and the operator gives `--force`.
 
 Two are **not fixed**. Both cost time and no answer.
 

@@ -41,3 +41,5 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [37](37-fuzzers.md) Fuzzers, and the inventory of decoders
 - [38](38-scenarios.md) Scenarios: how others lost data
 - [39](39-mutants.md) Mutants: proof that the checks can fail
+- [40](40-bugs-found.md) The bugs that the checks found
+- [41](41-power-loss-on-separate-machines.md) Real power loss, on sixteen machines

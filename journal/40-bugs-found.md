@@ -1,0 +1,35 @@
+# The bugs that the checks found
+
+None lost an acknowledged commit by itself. One gave a wrong answer, one left a pack short of a shard unseen, and one, by a false "ok", led the operator to lose a group.
+Seeds replay only at the commit where they failed. The runs that failed, for whatever reason, are in entries 34 to 39.
+
+| bug | exposed by | cause | fix | regression test |
+| --- | --- | --- | --- | --- |
+| **A transaction that deleted a folder missed a conflict** with a file that had come and gone there | simulation, seed 5017 | only its base and the head were compared | 7d9cf90 | `TestRandomHistories`, whose model now asks for it |
+| **A damaged large shard was never repaired** | `test/healing` | with its record lost too, it had no row, and so no scrubbing (entry 30) | 5e31686, e411758 | `TestALargeShardThatHasLostItsRecordIsStillListedAndScrubbed` |
+| **`status` said ok of a group about to lose a voter**; one wiped disk then cost it its majority | simulation, seed 79 | a dismissed voter that had come back still counted | e79d0fd | `TestAGroupIsDegradedOnceAVoterWithoutASuccessorIsDismissed` |
+| A start on a full disk spun for ever | simulation, seeds 10 and 16 | Pebble repeats a flush whose manifest it cannot write | 5adb310 | `TestAStartThatCannotWriteItsIndexFailsAndLosesNothing`, `TestAStartThatCannotWriteItsManifestFailsWithoutBlamingTheFiles` |
+| A failed sync of the index's folder ended the process | simulation, seed 85 | Pebble panics there | 22f4ed3 | `TestAFailedSyncOfANewManifestsNameEndsTheStoreButNotTheProcess` |
+| An index that could not be read took a whole core | simulation, seed 56 | Pebble repeats a failed compaction at once | 797268f | `TestACompactionThatCannotReadIsNotRepeatedAtOnce` |
+| A read in a transaction was answered `full` | simulation, seed 78 | the refusal of its renewal was passed on | c1dfd07 | `TestAReadThatCannotRenewItsTransactionIsUnavailableAndNotFull` |
+| A learner on a slow disk never got the vote | simulation, seed 316 | it had to be within one tick | b931b33 | `TestALearnerWhoseSyncsTakeLongerThanATickIsPromotedUnderLoad` |
+| `node rm` refused the removal that `status` asked for | simulation, seeds 132 and 334 | the group that waited for the node's earlier disk could not count its packs | 4866d08 | `TestADeadNodeIsRemovedThoughAGroupWaitsForItsEarlierDisk` |
+| Rot in a running node's identity cost its disk at the next start | simulation, seed 50035 | nothing read it | aceb7d0 | `TestARunningNodeMendsItsIdentityBeforeAStartNeedsIt` |
+| A node with half-made, damaged tables never started | simulation, seed 50049 | only one that had run set damage aside | aceb7d0 | `TestANodeWhoseFirstStartWasCutShortSetsDamagedTablesAside` |
+| One bit in Pebble's note of its options cost a node all its replicas | `make faults`, seed 26 | the file has no checksum | a4003b6 | `TestRotInPebblesNoteOfItsOptionsCostsNoRow` |
+| A repeated large commit left its spill open for a lease's life | `test/promises`, seed 48611 | the recorded outcome was given before the spill was reached | 2c24da1 | `TestALargeCommitThatIsSentAgainLeavesNoSpillOpen` |
+| Repair logged "damaged" for packs that had been collected | the same run | it did not look at the rows again | 934540d | `TestAPackThatWasCollectedUnderItsRepairIsNoFailureAndOneThatIsLostIs` |
+| Nine in decoders, of which eight need a faulty peer or rows that are wrong under a good checksum | the fuzzers | [entry 37](37-fuzzers.md) has each | | |
+
+Seed 48611 itself failed by the check's own fault. It took a namespace to be at rest in the very look in which its last transaction had ended, 9.5 s into a bound of 60, before the pin's 15,169 bytes had gone.
+It now wants two clear looks (a6ed2eb).
+
+**One fix was wrong.** Two dead nodes can each make `node rm` refuse the other (simulation, seed 939). 114386f let it go ahead, and so could have given up the last copy of a pack without `--force`. A review found that, and it was taken back.
+
+**Seven checks had been loosened too far** while false alarms were cured, such as by excusing any node that ended with an injected disk error. A review found those too.
+
+## Open
+
+- A learner that takes entries in but can never keep pace is neither promoted nor replaced.
+- `status` has no code for a full disk under the log and the tables.
+- A founder whose very first start was cut short, and whose tables were then damaged, ends at every start, and its message gives no remedy. No cluster exists yet at that point.
