@@ -15,7 +15,8 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// Client reaches the groups from any node. Every call ends within a few seconds.
+// Client reaches the groups from any node. Every call ends within a few seconds, or about slowPatience if a
+// replica is at work on its query.
 type Client struct {
 	net     *transport.Net
 	maps    *cluster.Cache
@@ -75,6 +76,7 @@ func (c *Client) QueryAny(ctx context.Context, ns *clusterpb.Namespace, query *p
 func (c *Client) QueryReplica(ctx context.Context, ns *clusterpb.Namespace, replica uint64, query *pb.Query) (*pb.Answer, error) {
 	s := c.search(kindQuery, &metapb.Request{Group: ns.Id, Body: encode(query), ThisReplica: true}, "namespace "+ns.Name, nil)
 	s.asked = consensus.ReplicaID(replica)
+	defer s.dropLate()
 	reply, err := s.ask(ctx, patience)
 	if err != nil || reply.Elsewhere {
 		return nil, errs.New(errs.Unavailable, "replica %v of namespace %s gave no answer: %v", s.asked, ns.Name, cmp.Or(err, consensus.ErrNoGroup))

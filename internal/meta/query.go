@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/cluster"
 	"github.com/tidewater-imaging/varve/internal/errs"
@@ -26,10 +27,22 @@ func (s *Server) runQueries(ctx context.Context) {
 	}
 }
 
-// enqueue moves work that reads the disk off the goroutines of links and of Raft.
+// enqueue moves work that reads the disk off the goroutines of links and of Raft. What has waited for longer than its
+// caller is sure to is refused, so that a backlog does not outlive its cause. A caller that is still there asks again.
 func (c call) enqueue(run func()) {
+	queued, allowed := time.Now(), attemptTimeout
+	if c.ThisReplica {
+		allowed = patience
+	}
+	runIfAwaited := func() {
+		if time.Since(queued) > allowed {
+			c.refuse(errs.New(errs.Unavailable, "a replica is busy with other reads"))
+		} else {
+			run()
+		}
+	}
 	select {
-	case c.server.queries <- run:
+	case c.server.queries <- runIfAwaited:
 	default:
 		c.refuse(errs.New(errs.Overloaded, "too many reads are waiting"))
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// patience outlasts a few elections. A group that has no leader by then is reported unavailable.
 	patience = 4 * time.Second
+	// slowPatience takes its place if a replica is then still at work on the query.
+	slowPatience = 10 * time.Second
 	// A replica that is silent for this long is passed over. Each MiB of a command adds as much again.
 	attemptTimeout = 1500 * time.Millisecond
 	firstPause     = 2 * time.Millisecond
@@ -35,6 +37,7 @@ type search struct {
 	asked consensus.ReplicaID
 	// silent is the last replica that gave no reply. Others may name it as leader for a while yet.
 	silent consensus.ReplicaID
+	late   []lateQuery
 	doubt  Doubt
 	// strayed says that a node has had no replica of the group, in this lap.
 	strayed bool
@@ -64,11 +67,18 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 		return errs.New(errs.Invalid, "the request is too large for one log entry of %d bytes; split it", consensus.MaxCommandBytes)
 	}
 	timeout := attemptTimeout * time.Duration(1+len(s.request.Body)>>20)
-	deadline := time.Now().Add(patience + timeout - attemptTimeout)
+	start, allowed := time.Now(), patience+timeout-attemptTimeout
+	inTime := func() bool {
+		if time.Since(start) >= allowed && s.atWork() != 0 {
+			allowed = max(allowed, slowPatience)
+		}
+		return time.Since(start) < allowed
+	}
+	defer s.dropLate()
 	heard, _ := s.leaders.Load(s.request.Group)
 	hint, _ := heard.(consensus.ReplicaID)
 	var cause error
-	for attempt, pause := 1, firstPause; len(s.replicas) > 0 && ctx.Err() == nil && time.Now().Before(deadline); attempt++ {
+	for attempt, pause := 1, firstPause; len(s.replicas) > 0 && ctx.Err() == nil && inTime(); attempt++ {
 		s.asked = s.choose(hint)
 		reply, err := s.ask(ctx, timeout)
 		hint = consensus.ReplicaID(reply.GetLeader())
@@ -88,12 +98,20 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 			s.lookAgain()
 		}
 	}
+	if replica := s.atWork(); replica != 0 && cause == nil {
+		cause = fmt.Errorf("replica %v is slow: its node is up, and has not finished the read", replica)
+	}
 	return s.unavailable(cause)
 }
 
-// choose prefers the leader, and then the replicas in turn, passing over those that seem dead while
-// there are others.
+// choose prefers a late reply that has come, then the leader, and then the replicas in turn, passing over
+// those that seem dead while there are others.
 func (s *search) choose(hint consensus.ReplicaID) consensus.ReplicaID {
+	for _, q := range s.late {
+		if q.Ended() {
+			return q.replica
+		}
+	}
 	if hint != 0 && s.promising(hint) {
 		return hint
 	}
@@ -121,7 +139,7 @@ func (s *search) promising(replica consensus.ReplicaID) bool {
 func (s *search) ask(ctx context.Context, timeout time.Duration) (*metapb.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	data, err := s.net.Call(ctx, s.asked.Peer(), transport.Calls, s.kind, s.request)
+	data, err := s.call(ctx)
 	reply := &metapb.Reply{}
 	if err == nil {
 		err = reply.UnmarshalVT(data)

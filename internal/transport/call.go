@@ -44,10 +44,6 @@ func (n *Net) Call(ctx context.Context, to Peer, lane Lane, kind Kind, m Message
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w to node %v: %w", ErrNotSent, to, err)
 	}
-	type answer struct {
-		response []byte
-		err      error
-	}
 	answered := make(chan answer, 1)
 	c := call{done: func(response []byte, err error) { answered <- answer{response, err} }}
 	l, id, err := n.queue(route{to, lane}, header{typ: frameCall, kind: kind}, m, c)
@@ -113,10 +109,15 @@ func (l *link) take(id uint64) (call, bool) {
 
 // abandon ends a call whose caller will wait no longer.
 func (l *link) abandon(c call, why error) {
-	if errors.Is(why, context.DeadlineExceeded) && l.remote.heard.Load() == c.heard {
+	l.suspectIfSilent(c.heard, why)
+	c.done(nil, fmt.Errorf("no answer from node %v: %w", l.to, why))
+}
+
+// suspectIfSilent blames the node if a wait has timed out with nothing heard from it since the count was taken.
+func (l *link) suspectIfSilent(heard uint64, why error) {
+	if errors.Is(why, context.DeadlineExceeded) && l.remote.heard.Load() == heard {
 		l.remote.suspect.Store(true)
 	}
-	c.done(nil, fmt.Errorf("no answer from node %v: %w", l.to, why))
 }
 
 // expireBy makes the link's one timer fire no later than deadline. Answers leave the timer alone, so a

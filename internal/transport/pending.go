@@ -1,0 +1,52 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// ErrPending is the error of a Wait that ended before its call did.
+var ErrPending = errors.New("no answer yet")
+
+// Pending is a call that outlives a wait for it, so that slow work need not be asked for twice. Like any
+// call, it ends when its link breaks or goes silent. It is for one goroutine.
+type Pending struct {
+	link     *link
+	id       uint64
+	answered chan answer
+}
+
+type answer struct {
+	response []byte
+	err      error
+}
+
+// Begin starts a call and never blocks. Unless a Wait sees the call end, it must be dropped.
+func (n *Net) Begin(to Peer, lane Lane, kind Kind, m Message) (*Pending, error) {
+	p := &Pending{answered: make(chan answer, 1)}
+	c := call{done: func(response []byte, err error) { p.answered <- answer{response, err} }}
+	var err error
+	if p.link, p.id, err = n.queue(route{to, lane}, header{typ: frameCall, kind: kind}, m, c); err != nil {
+		return nil, notSent(to, err)
+	}
+	return p, nil
+}
+
+// Wait returns what Call would. If ctx ends first, the error is ErrPending, and the call can be waited for again.
+func (p *Pending) Wait(ctx context.Context) ([]byte, error) {
+	heard := p.link.remote.heard.Load()
+	select {
+	case a := <-p.answered:
+		return a.response, a.err
+	case <-ctx.Done():
+		p.link.suspectIfSilent(heard, ctx.Err())
+		return nil, fmt.Errorf("%w from node %v: %w", ErrPending, p.link.to, ctx.Err())
+	}
+}
+
+// Ended reports whether Wait has something to return at once.
+func (p *Pending) Ended() bool { return len(p.answered) > 0 }
+
+// Drop forgets the call. It may still reach the handler.
+func (p *Pending) Drop() { p.link.take(p.id) }
