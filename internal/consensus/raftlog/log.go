@@ -7,7 +7,7 @@
 //
 // It promises that what it has called durable survives a power loss; that damage to what it knew to be
 // synced is an error, never a shorter log; and that a failed sync ends all writing. A full disk makes
-// writes wait.
+// writes wait. On a slow one the groups take turns, so one's backlog does not hold up another's votes.
 package raftlog
 
 import (
@@ -84,6 +84,7 @@ type request struct {
 	Append
 	update func(*State) (dropEntries bool)
 	alone  func() error // runs with no other request under way
+	last   bool         // follows the earlier requests of all groups
 	bytes  int64
 	done   func(error)
 }
@@ -127,7 +128,7 @@ func (l *Log) closeFiles() error {
 	return err
 }
 
-// Append never blocks. done is called once this and all earlier appends are durable, and must not block.
+// Append never blocks. done is called once this and its group's earlier appends are durable, and must not block.
 func (l *Log) Append(a Append, done func(error)) {
 	bytes := int64(recordHeaderBytes + hardBytes)
 	for _, e := range a.Entries {
@@ -147,7 +148,7 @@ func (l *Log) Wait() error { return l.await(request{}) }
 
 func (l *Log) await(r request) error {
 	outcome := make(chan error, 1)
-	r.done = func(err error) { outcome <- err }
+	r.last, r.done = true, func(err error) { outcome <- err }
 	l.submit(r)
 	return <-outcome
 }

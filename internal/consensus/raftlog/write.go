@@ -32,28 +32,33 @@ type tail struct {
 func (l *Log) writeLoop() {
 	timer := time.NewTimer(lateSync)
 	defer timer.Stop()
+	waiting := turns{lastDue: map[uint64]int64{}}
 	var requests []request
-	for closing := false; !closing; {
-		select {
-		case <-l.wake:
-		case <-timer.C:
-		case <-l.closing:
-			closing = true
+	for closing := false; !closing || !waiting.empty(); {
+		if waiting.empty() {
+			select {
+			case <-l.wake:
+			case <-timer.C:
+			case <-l.closing:
+				closing = true
+			}
 		}
 		l.queueMu.Lock()
 		requests, l.queue = l.queue, requests[:0]
 		l.queueMu.Unlock()
-		for rest := requests; len(rest) > 0; {
-			n := l.nextFrame(rest)
-			err := l.unlessFailed(func() error { return l.serve(rest[:n]) })
-			for _, r := range rest[:n] {
+		for _, r := range requests {
+			waiting.add(r)
+		}
+		clear(requests)
+		if requests = waiting.takeFrame(requests[:0], l.config.SegmentBytes/4); len(requests) > 0 {
+			err := l.unlessFailed(func() error { return l.serve(requests) })
+			for _, r := range requests {
 				l.queuedBytes.Add(-r.bytes)
 				r.done(err)
 			}
-			rest = rest[n:]
+			clear(requests)
 		}
-		clear(requests)
-		if l.unlessFailed(func() error { return l.settle(closing) }) == nil && !l.tail.dirtySince.IsZero() {
+		if l.unlessFailed(func() error { return l.settle(closing && waiting.empty()) }) == nil && !l.tail.dirtySince.IsZero() {
 			timer.Reset(lateSync - time.Since(l.tail.dirtySince))
 		}
 	}
@@ -72,17 +77,6 @@ func (l *Log) unlessFailed(step func() error) error {
 		}
 	}
 	return err
-}
-
-// nextFrame returns how many requests share the next frame.
-func (l *Log) nextFrame(requests []request) int {
-	n, bytes := 1, requests[0].bytes
-	for ; n < len(requests) && requests[0].alone == nil && requests[n].alone == nil; n++ {
-		if bytes += requests[n].bytes; bytes > l.config.SegmentBytes/4 {
-			break
-		}
-	}
-	return n
 }
 
 func (l *Log) serve(requests []request) error {
@@ -209,7 +203,7 @@ func (l *Log) sync() error {
 	return nil
 }
 
-// settle runs between rounds of requests. It syncs what has waited long enough. If nothing else is about
+// settle runs between frames. It syncs what has waited long enough. If nothing else is about
 // to be written it then adds an empty frame, without which damage to the last frame would pass for a torn write.
 func (l *Log) settle(closing bool) error {
 	t := &l.tail
