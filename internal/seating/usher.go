@@ -124,13 +124,18 @@ func (u *usher) look(ctx context.Context, m *cluster.Map) (changing bool) {
 	moving := 0
 	for _, c := range u.charges {
 		seating := m.Seating(c.group)
+		seat := cluster.SeatOf(seating, c.id)
+		if seat == nil { // A peer's delta has changed the seating without raising its epoch.
+			u.adopt(c.group, seating)
+			continue
+		}
 		status, leads := u.leading(c.group)
 		leads = leads && status.Self == c.id
 		changing = changing || inMotion(seating)
 		if seating.Chair == uint64(c.id) {
 			mine.chairs++
 		}
-		next := u.checkSeat(cluster.SeatOf(seating, c.id), c, status)
+		next := u.checkSeat(seat, c, status)
 		if leads && next.action == rest {
 			next = u.checkProgress(c, status, nextStep(m, c.group, status))
 		}
