@@ -50,7 +50,7 @@ func newGateways(endpoints []string, perNamespace int) (*gateways, error) {
 		}
 		endpoint = strings.TrimSuffix(endpoint, "/")
 		u, err := url.Parse(endpoint)
-		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || u.RawQuery != "" || u.Fragment != "" {
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(endpoint, "?#") {
 			return nil, errs.New(Invalid, "%.80q is not an endpoint: write HOST:PORT or http://HOST:PORT", endpoint)
 		}
 		if hash := hashString(endpoint); !slices.Contains(g.hashes, hash) {

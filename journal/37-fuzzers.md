@@ -89,3 +89,5 @@ the answer to a move, a watcher's testimony or a landing's conflict, and each no
 - One input of four nodes took 13 s, which the engine would call a hang; in another, their stop took over 4 s. They now stop in the background, and have a minute. Why that one took so long was not found.
 - `FuzzPeerAnswers` runs on real time, at about 2 s an input, and its failures may not replay. `FuzzNodeDirectories` does three inputs a second.
 - Peers are trusted. A Raft message that lies can stop its replica, a false map is believed, and an erase order is obeyed. For these the fuzzers ask only for no panic, no wrong byte and no harm to other groups.
+
+**Longer runs find more.** Four minutes each, at b64b787: 26 passed, and `FuzzConfigFiles`, `FuzzSnapshotStreams` and `FuzzPeerRequests` failed (entry 40).

@@ -19,17 +19,27 @@ Seeds replay only at the commit where they failed. The runs that failed, for wha
 | One bit in Pebble's note of its options cost a node all its replicas | `make faults`, seed 26 | the file has no checksum | a4003b6 | `TestRotInPebblesNoteOfItsOptionsCostsNoRow` |
 | A repeated large commit left its spill open for a lease's life | `test/promises`, seed 48611 | the recorded outcome was given before the spill was reached | 2c24da1 | `TestALargeCommitThatIsSentAgainLeavesNoSpillOpen` |
 | Repair logged "damaged" for packs that had been collected | the same run | it did not look at the rows again | 934540d | `TestAPackThatWasCollectedUnderItsRepairIsNoFailureAndOneThatIsLostIs` |
-| Nine in decoders, of which eight need a faulty peer or rows that are wrong under a good checksum | the fuzzers | [entry 37](37-fuzzers.md) has each | | |
+| A query that took over 1.5 s was never answered, and the error said "has no leader" | `make faults --race`, seeds 201 and 203 | it was given up and sent again, and every copy ran | b798780 | `internal/meta/query_test.go` |
+| A group had no leader for 26 s | simulation, seed 50107 | a slow disk's votes waited behind another group's appends | b64b787 | `TestAVoteDoesNotWaitForAnotherGroupsBacklog` |
+| A faulty peer's change to the map ended a node | `FuzzPeerRequests` | a seat that had gone was used | 0f3aede | its input |
+| A snapshot at the highest index made every start spin | `FuzzSnapshotStreams` | the next index wrapped around | refused now | its input |
+| An endpoint that ends in `#` or `?` swallowed every path | `FuzzConfigFiles` | an empty fragment passed the check | refused now | its input |
+| Nine more in decoders, of which eight need a faulty peer or rows that are wrong under a good checksum | the fuzzers | [entry 37](37-fuzzers.md) has each | | |
 
 Seed 48611 itself failed by the check's own fault. It took a namespace to be at rest in the very look in which its last transaction had ended, 9.5 s into a bound of 60, before the pin's 15,169 bytes had gone.
 It now wants two clear looks (a6ed2eb).
 
 **One fix was wrong.** Two dead nodes can each make `node rm` refuse the other (simulation, seed 939). 114386f let it go ahead, and so could have given up the last copy of a pack without `--force`. A review found that, and it was taken back.
 
-**Seven checks had been loosened too far** while false alarms were cured, such as by excusing any node that ended with an injected disk error. A review found those too.
+**Seven checks had been loosened too far** while false alarms were cured, such as by excusing any node that ended with an injected disk error. A review found those too, and they are strict again.
 
 ## Open
 
+- **Simulation seed 105 failed `needs-majority`** (evidence from just before 0f3aede). The nodes' logs show a true majority: a learner got the vote 4 ms before a voter lost power, while the listing of replicas
+  did not show it yet. So we take the checker to be wrong (`seatsAround`), but have not changed it.
+- `FuzzPeerRequests` lost its worker once at b64b787, and the input that it kept does not repeat that. It may be the bug of 0f3aede.
+- Simulation seed 30530, at aba137d, passed but needed `node rm` with no crash at all. We think that a stop on probation explains it, and have not shown that.
+- A vote still waits behind its own group's backlog, and a query that needs over 10 s still fails.
 - A learner that takes entries in but can never keep pace is neither promoted nor replaced.
 - `status` has no code for a full disk under the log and the tables.
 - A founder whose very first start was cut short, and whose tables were then damaged, ends at every start, and its message gives no remedy. No cluster exists yet at that point.

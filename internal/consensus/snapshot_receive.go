@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/tidewater-imaging/varve/internal/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/internal/errs"
@@ -19,6 +20,10 @@ func (h *Host) receiveSnapshot(_ context.Context, from transport.Peer, encoded [
 	header := &consensuspb.SnapshotHeader{}
 	if header.UnmarshalVT(encoded) != nil || header.Format != wireFormat || header.Applied == nil || ReplicaID(header.From).Peer() != from {
 		return errs.New(errs.Invalid, "the snapshot's header is not understood")
+	}
+	// No log gets so far, and the index after the last would wrap around.
+	if header.Applied.Index > math.MaxInt64 {
+		return errs.New(errs.Invalid, "the snapshot claims to be at entry %d", header.Applied.Index)
 	}
 	if r, err := h.behind(header); r == nil {
 		return err
