@@ -23,7 +23,14 @@ const (
 // the operator came. It begins and ends on a whole cluster. The floors go on rising with the length of the run.
 func (n *nemesis) extend(p *plan, config Config) {
 	for range maxExtensions {
-		lack := n.shortfall(config)
+		var counts map[string]int
+		n.await("the heads of the namespaces", func() (err error) {
+			counts, err = n.countVersions()
+			return err
+		})
+		var waited bool
+		n.locked(func() { waited = total(n.result.Waits) > 0 })
+		lack := reasonToGoOn(counts, config.floorsOf(&check.Record{Load: config.Load, LoadEnded: n.watch.Now()}), waited)
 		if lack == "" || n.ctx.Err() != nil {
 			return
 		}
@@ -36,20 +43,18 @@ func (n *nemesis) extend(p *plan, config Config) {
 	}
 }
 
-// shortfall names a count of versions that is not yet well over its floor, or returns "".
-func (n *nemesis) shortfall(config Config) string {
-	var counts map[string]int
-	n.await("the heads of the namespaces", func() (err error) {
-		counts, err = n.countVersions()
-		return err
-	})
-	floors := config.floorsOf(&check.Record{Load: config.Load, LoadEnded: n.watch.Now()})
+// reasonToGoOn names a count of versions that is not yet well over its floor, or returns "". Only a wait under rule 8 excuses
+// one that is under the floor itself. Otherwise a bug may have starved a namespace, and more time would hide that.
+func reasonToGoOn(counts map[string]int, floors check.Floors, waited bool) (lack string) {
 	for _, what := range []string{check.FewestVersions, versions, check.Expiring + versions} {
-		if counts[what] < floorMargin*floors[what] {
-			return fmt.Sprintf("%s: %d, with a floor of %d", what, counts[what], floors[what])
+		if counts[what] < floors[what] && !waited {
+			return ""
+		}
+		if counts[what] < floorMargin*floors[what] && lack == "" {
+			lack = fmt.Sprintf("%s: %d, with a floor of %d", what, counts[what], floors[what])
 		}
 	}
-	return ""
+	return lack
 }
 
 // versions is the name of that count in a verdict.

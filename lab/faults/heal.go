@@ -139,19 +139,53 @@ func names(status client.Status, code, culprit string) bool {
 	return slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code == code && word.MatchString(p.Message) })
 }
 
+// noteWaitsForGone returns the destroyed nodes that a group is seen to wait for, and counts the wait for each once.
+func (n *nemesis) noteWaitsForGone() (awaited []string) {
+	status, err := n.status(n.where(sound)...)
+	if err != nil {
+		return nil
+	}
+	awaited = n.where(func(m *member) bool { return m.gone && names(status, "GROUP_WAITING", "rm "+m.Name) })
+	for _, node := range awaited {
+		if !n.look(node).awaited {
+			n.say(operator, "a group waits for %s, which was destroyed", node)
+			n.edit(node, func(m *member) { m.awaited = true })
+			n.locked(func() { n.result.Waits["a destroyed node"]++ })
+		}
+	}
+	return awaited
+}
+
+// mayForce says whether the sole objection is that namespaces cannot count their packs, and a wait for another node explains it.
+func mayForce(node string, refusal error, awaited []string) bool {
+	return len(without(awaited, node)) > 0 && strings.Contains(outcome(refusal), "is still needed: these namespaces cannot say")
+}
+
+// overrulesLoss says whether a note of a forced removal gives up packs or a majority, which nothing within the protection calls for.
+func overrulesLoss(note string) bool {
+	return strings.Contains(note, "majorit") || strings.Contains(note, "packs") && strings.Contains(note, "lost")
+}
+
 // remove is `node rm`. A node that runs on a new disk stays a member. Within the protection nothing may depend on the node,
 // so force is only for one of several that are gone, when groups that wait for the others cannot count their packs.
 func (n *nemesis) remove(node string) error {
+	var awaited []string
+	if n.look(node).gone {
+		awaited = n.noteWaitsForGone()
+	}
 	n.edit(node, func(m *member) { m.removing = true })
 	var members []client.Node
 	var refusal error
 	err := n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) (err error) {
 		_, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{})
 		n.say(operator, "node rm %s: %s", node, outcome(refusal))
-		if gone := n.where(func(m *member) bool { return m.gone }); len(gone) > 1 && slices.Contains(gone, node) &&
-			strings.Contains(outcome(refusal), "is still needed: these namespaces cannot say") {
-			_, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{Force: true})
-			n.say(operator, "node rm --force %s: %s", node, outcome(refusal))
+		if mayForce(node, refusal, awaited) {
+			var notes []string
+			notes, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{Force: true})
+			n.say(operator, "node rm --force %s: %s %q", node, outcome(refusal), notes)
+			if slices.ContainsFunc(notes, overrulesLoss) {
+				n.fail(fmt.Errorf("the forced removal of %s gave up packs or a majority: %q", node, notes))
+			}
 		}
 		status, err := c.Status(ctx)
 		if members = status.Nodes; err == nil && status.RootLeader == "" {

@@ -56,6 +56,8 @@ type member struct {
 	quit bool
 	// leaving, staying and gone are what the next healing must see to: finish a drain, cancel one, or remove a dead node.
 	leaving, staying, gone bool
+	// awaited says that a group was seen to wait for it once it was gone.
+	awaited bool
 	// removing says that `node rm` may have reached it, and retired that it is no member.
 	removing, retired bool
 	since             sinceHealing

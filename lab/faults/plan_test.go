@@ -1,8 +1,11 @@
 package faults
 
 import (
+	"errors"
 	"slices"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/lab/check"
 )
 
 func draws(t *testing.T, traits Traits, config Config, count int) (entries []entry) {
@@ -78,6 +81,43 @@ func TestLossesStayWithinOneNodesReplicasAndThePacksSpareShards(t *testing.T) {
 	}{{"a", true, true}, {"a", true, true}, {"b", true, false}, {"b", false, true}, {"c", false, false}, {"b", true, false}} {
 		if n.allow(loss.node, loss.replicas) != loss.want {
 			t.Fatalf("loss %d: %+v", i, loss)
+		}
+	}
+}
+
+func TestOnlyAWaitExcusesARunThatIsUnderAFloor(t *testing.T) {
+	floors := check.Floors{check.FewestVersions: 2, versions: 10}
+	for _, c := range []struct {
+		fewest, all    int
+		waited, goesOn bool
+	}{
+		{6, 30, false, false}, {6, 30, true, false}, {2, 30, false, true}, {6, 10, false, true}, {6, 29, false, true},
+		{1, 30, false, false}, {1, 10, false, false}, {2, 9, false, false}, {1, 30, true, true}, {2, 9, true, true},
+	} {
+		if lack := reasonToGoOn(map[string]int{check.FewestVersions: c.fewest, versions: c.all}, floors, c.waited); (lack != "") != c.goesOn {
+			t.Errorf("%+v gives %q", c, lack)
+		}
+	}
+}
+
+func TestForceNeedsAWaitForAnotherNodeAndMayOverruleNoLoss(t *testing.T) {
+	const (
+		uncounted = "these namespaces cannot say whether their packs need it: tiles"
+		lost      = "packs that cannot be read now may be lost for good (`varve lost NS` lists their files): up to 2 of tiles"
+		stalled   = "these groups have no majority on the nodes that answer, and may never have one again: tiles"
+	)
+	for _, c := range []struct {
+		why     string
+		awaited []string
+		want    bool
+	}{{uncounted, []string{"b"}, true}, {uncounted, nil, false}, {uncounted, []string{"a"}, false}, {lost + "; " + uncounted, []string{"b"}, false}} {
+		if mayForce("a", errors.New("node a is still needed: "+c.why), c.awaited) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+	for note, want := range map[string]bool{uncounted: false, lost: true, stalled: true} {
+		if overrulesLoss(note) != want {
+			t.Errorf("%q is taken for a loss: %v", note, !want)
 		}
 	}
 }

@@ -20,7 +20,7 @@ type Config struct {
 	// Seed fixes the load and the draws. Whom they hit also depends on who leads at the time.
 	Seed uint64
 	// For is how long new rounds of faults begin. The last round, a healing and the read-back come on top, and
-	// a few more rounds if too little has succeeded.
+	// a few more rounds if little has succeeded: see reasonToGoOn.
 	For time.Duration
 	// Only keeps to the faults, or families of faults, with these names. Empty means all.
 	Only []string

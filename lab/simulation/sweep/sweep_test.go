@@ -85,21 +85,39 @@ func TestSeedsKeepEveryPromiseAndReplay(t *testing.T) {
 	}
 }
 
-// Neither seed has a schedule, so each is short of versions when that ends. Seed 1 needs 12, and seed 2 can never have enough.
+// No seed has a schedule, so each is under its floor when that ends, and has met no wait but the one that seeds 2 and 3 are told of.
+// One added round lifts the floor, except for seed 3. So the outcomes do not depend on what a seed draws or achieves.
 func TestARunThatDidTooLittleGoesOnForABoundedTimeAndMayStillBeInconclusive(t *testing.T) {
-	const path, usual = "../run.go", "For: faultsFor, Load: s.settings.Load, MustRepair: true,"
-	const starved = `Load: s.settings.Load, Floors: func(*check.Record) check.Floors { return check.Floors{"versions": []int{12, 1e6}[seed-1]} },`
+	const path, usual = "../../faults/run.go", "	plan, err := newPlan("
+	const starved = `
+	config.For, config.MustRepair = 0, false
+	config.Floors = func(*check.Record) check.Floors {
+		if n.result.Extensions > 0 && config.Seed != 3 {
+			return check.Floors{}
+		}
+		return check.Floors{"versions": 1e6}
+	}
+	if config.Seed != 1 {
+		n.result.Waits["told"]++
+	}
+`
 	source := read(t, path)
 	if !strings.Contains(source, usual) {
 		t.Fatalf("%s no longer says %q", path, usual)
 	}
-	outcomes := run(t, build(t, path, strings.Replace(source, usual, starved, 1)), 2, 0)
+	outcomes := run(t, build(t, path, strings.Replace(source, usual, starved+usual, 1)), 3, 0)
 	const added = "rounds added since too little had succeeded"
-	if o := outcomes[1]; o.Failure != "" || o.Counts[added] == 0 {
-		t.Errorf("a run that could reach its floor added %d rounds, and ended with %q", o.Counts[added], o.Failure)
+	starves := func(o sweep.Outcome) bool {
+		return o.Inconclusive && strings.Contains(o.Failure, "but 1000000 are needed")
 	}
-	if o := outcomes[2]; !o.Inconclusive || !strings.Contains(o.Failure, "but 1000000 are needed") || o.Counts[added] != 3 || o.Counts["healings"] != 3 {
-		t.Errorf("a run that could not reach its floor added %d rounds, and ended with %q", o.Counts[added], o.Failure)
+	if o := outcomes[1]; !starves(o) || o.Counts[added] != 0 {
+		t.Errorf("a run under its floor with no wait added %d rounds, and ended with %q", o.Counts[added], o.Failure)
+	}
+	if o := outcomes[2]; o.Failure != "" || o.Counts[added] != 1 {
+		t.Errorf("a run that had waited and could reach its floor added %d rounds, and ended with %q", o.Counts[added], o.Failure)
+	}
+	if o := outcomes[3]; !starves(o) || o.Counts[added] != 3 || o.Counts["healings"] != 3 {
+		t.Errorf("a run that had waited and could not reach its floor added %d rounds, and ended with %q", o.Counts[added], o.Failure)
 	}
 }
 
