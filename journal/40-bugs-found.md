@@ -29,14 +29,18 @@ Seeds replay only at the commit where they failed. The runs that failed, for wha
 Seed 48611 itself failed by the check's own fault. It took a namespace to be at rest in the very look in which its last transaction had ended, 9.5 s into a bound of 60, before the pin's 15,169 bytes had gone.
 It now wants two clear looks (a6ed2eb).
 
+`TestTheLeaderDiesAtEachStepOfARepair` failed once at 0cfb10b, saying four times that the worker had not begun. It had. The test did not watch for batched reads, which small packs have used since entry 29, and so saw
+the worker only when it fell back to single reads. In six more set-ups with both watched, the two that "missed" had 12 batched reads each. It now watches for both.
+
 **One fix was wrong.** Two dead nodes can each make `node rm` refuse the other (simulation, seed 939). 114386f let it go ahead, and so could have given up the last copy of a pack without `--force`. A review found that, and it was taken back.
 
-**Seven checks had been loosened too far** while false alarms were cured, such as by excusing any node that ended with an injected disk error. A review found those too, and they are strict again.
+**Seven checks had been loosened too far** while false alarms were cured, such as by excusing any node that ended with an injected disk error. A review found those too, and they are strict again. A second found two more: a starved run could go on until it passed, and the operator gave `--force` too readily.
 
 ## Open
 
-- **Simulation seed 105 failed `needs-majority`** (evidence from just before 0f3aede). The nodes' logs show a true majority: a learner got the vote 4 ms before a voter lost power, while the listing of replicas
+- **Simulation seed 105 failed `needs-majority`** (at 0cfb10b too). The nodes' logs show a true majority: a learner got the vote 4 ms before a voter lost power, while the listing of replicas
   did not show it yet. So we take the checker to be wrong (`seatsAround`), but have not changed it.
+- A wait for the shared log, as for reclaiming or a snapshot, can now be overtaken by other groups' later appends for as long as the largest backlog lasts.
 - `FuzzPeerRequests` lost its worker once at b64b787, and the input that it kept does not repeat that. It may be the bug of 0f3aede.
 - Simulation seed 30530, at aba137d, passed but needed `node rm` with no crash at all. We think that a stop on probation explains it, and have not shown that.
 - A vote still waits behind its own group's backlog, and a query that needs over 10 s still fails.

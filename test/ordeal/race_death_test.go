@@ -135,7 +135,7 @@ func workerDiesAfterTheEntry(r *race) error {
 func leaderDiesBeforeTheReading(r *race) error {
 	namespace := binary.BigEndian.AppendUint64(nil, r.ns.ID)
 	calls := r.Watch(r.t, harness.Requests, func(m harness.Message) bool {
-		return m.From == r.worker && (m.Kind == kindGet || m.Kind == kindPut) && bytes.Contains(m.Request, namespace)
+		return m.From == r.worker && (m.Kind == kindGet || m.Kind == kindGetMany || m.Kind == kindPut) && bytes.Contains(m.Request, namespace)
 	})
 	r.Kill(r.leader)
 	r.orders.Release()
