@@ -30,7 +30,7 @@ Seed 48611 itself failed by the check's own fault. It took a namespace to be at 
 It now wants two clear looks (a6ed2eb).
 
 `TestTheLeaderDiesAtEachStepOfARepair` failed once at 0cfb10b, saying four times that the worker had not begun. It had. The test did not watch for batched reads, which small packs have used since entry 29, and so saw
-the worker only when it fell back to single reads. In six more set-ups with both watched, the two that "missed" had 12 batched reads each. It now watches for both.
+the worker only when it fell back to single reads. In six more set-ups with both watched, the two that "missed" had 12 batched reads each. We first had it watch for both, and a review showed that this lost a case: a source that dies under a repair. Picking a layout did not force that either (4 misses in 10), since sources are drawn at random. It now asks for single reads as before, and holds the batched ones so that they always fail.
 
 **One fix was wrong.** Two dead nodes can each make `node rm` refuse the other (simulation, seed 939). 114386f let it go ahead, and so could have given up the last copy of a pack without `--force`. A review found that, and it was taken back.
 
@@ -41,6 +41,8 @@ the worker only when it fell back to single reads. In six more set-ups with both
 - **Simulation seed 105 failed `needs-majority`** (at 0cfb10b too). The nodes' logs show a true majority: a learner got the vote 4 ms before a voter lost power, while the listing of replicas
   did not show it yet. So we take the checker to be wrong (`seatsAround`), but have not changed it.
 - A wait for the shared log, as for reclaiming or a snapshot, can now be overtaken by other groups' later appends for as long as the largest backlog lasts.
+- The fault runs can still hide starvation, or a needless refusal: any wait under rule 8 lets a starved run go on, whichever group waited; a run near its floors goes on with no wait; and `--force` does not check that
+  the namespaces which cannot count are those that wait.
 - `FuzzPeerRequests` lost its worker once at b64b787, and the input that it kept does not repeat that. It may be the bug of 0f3aede.
 - Simulation seed 30530, at aba137d, passed but needed `node rm` with no crash at all. We think that a stop on probation explains it, and have not shown that.
 - A vote still waits behind its own group's backlog, and a query that needs over 10 s still fails.

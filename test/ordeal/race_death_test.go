@@ -131,12 +131,17 @@ func workerDiesAfterTheEntry(r *race) error {
 	return unless(slices.ContainsFunc(now, r.isNew), "another order's shards were taken")
 }
 
-// The order reaches the worker all the same, which writes for nobody.
+// The order reaches the worker all the same, which writes for nobody. A repair reads single shards only once its batched
+// reads have failed. They do if the dead leader is among its sources, which are drawn at random, so the others are held too.
 func leaderDiesBeforeTheReading(r *race) error {
 	namespace := binary.BigEndian.AppendUint64(nil, r.ns.ID)
 	calls := r.Watch(r.t, harness.Requests, func(m harness.Message) bool {
-		return m.From == r.worker && (m.Kind == kindGet || m.Kind == kindGetMany || m.Kind == kindPut) && bytes.Contains(m.Request, namespace)
+		return m.From == r.worker && (m.Kind == kindGet || m.Kind == kindPut) && bytes.Contains(m.Request, namespace)
 	})
+	batched := r.Hold(r.t, harness.Requests, func(m harness.Message) bool {
+		return r.protection == "erasure" && m.From == r.worker && m.Kind == kindGetMany && bytes.Contains(m.Request, namespace)
+	})
+	defer batched.Release()
 	r.Kill(r.leader)
 	r.orders.Release()
 	return sprung(calls, "the worker did not begin")
