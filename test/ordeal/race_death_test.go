@@ -10,6 +10,9 @@ import (
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
+// stripeSources is how many stores a repair reads a stripe from.
+const stripeSources = 6
+
 // death kills a node at one step of a race's work. It returns an error if the work was not at that step.
 type death struct {
 	when string
@@ -131,20 +134,23 @@ func workerDiesAfterTheEntry(r *race) error {
 	return unless(slices.ContainsFunc(now, r.isNew), "another order's shards were taken")
 }
 
-// The order reaches the worker all the same, which writes for nobody. A repair reads single shards only once its batched
-// reads have failed. They do if the dead leader is among its sources, which are drawn at random, so the others are held too.
+// The order reaches the worker all the same, which writes for nobody. A repair draws its sources at random, and must
+// draw the dead leader, so that it has to go round that with single reads.
 func leaderDiesBeforeTheReading(r *race) error {
 	namespace := binary.BigEndian.AppendUint64(nil, r.ns.ID)
 	calls := r.Watch(r.t, harness.Requests, func(m harness.Message) bool {
 		return m.From == r.worker && (m.Kind == kindGet || m.Kind == kindPut) && bytes.Contains(m.Request, namespace)
 	})
-	batched := r.Hold(r.t, harness.Requests, func(m harness.Message) bool {
-		return r.protection == "erasure" && m.From == r.worker && m.Kind == kindGetMany && bytes.Contains(m.Request, namespace)
+	batched := r.Watch(r.t, harness.Requests, func(m harness.Message) bool {
+		return m.From == r.worker && m.Kind == kindGetMany && bytes.Contains(m.Request, namespace)
 	})
-	defer batched.Release()
 	r.Kill(r.leader)
 	r.orders.Release()
-	return sprung(calls, "the worker did not begin")
+	missed := sprung(calls, "the worker did not begin")
+	if missed != nil && r.protection == "erasure" && len(batched.Caught()) >= stripeSources {
+		return errOtherDraw
+	}
+	return missed
 }
 
 func leaderDiesBeforeTheEntry(r *race) error {

@@ -23,6 +23,12 @@ import (
 // maxSetUps bounds the attempts to bring a race about.
 const maxSetUps = 4
 
+// errOtherDraw is a miss in which the nodes did their work, and only their own random choice was not the one that the race
+// needs. Like a layout that does not suit, it is drawn again, up to maxDraws times, and is not one of the set-ups.
+var errOtherDraw = errors.New("the worker drew other sources")
+
+const maxDraws = 12
+
 // stage is a tapped cluster, on which races are forced.
 type stage struct {
 	*harness.Cluster
@@ -42,12 +48,15 @@ func newStage(t *testing.T, flags ...string) *stage {
 // where no trap sees it. Only then is it set up again. What a race finds wrong fails the test at once, in any set-up.
 func force(t *testing.T, race func(t *testing.T) (missed error)) {
 	t.Helper()
-	for i := range maxSetUps {
+	for i, draws := 0, 0; i-draws < maxSetUps; i++ {
 		var missed error
 		if !t.Run(fmt.Sprint("set-up ", i+1), func(t *testing.T) { missed = race(t) }) || missed == nil {
 			return
 		}
 		t.Logf("the race did not come about: %v", missed)
+		if errors.Is(missed, errOtherDraw) && draws < maxDraws {
+			draws++
+		}
 	}
 	t.Errorf("the race did not come about in %d set-ups", maxSetUps)
 }
