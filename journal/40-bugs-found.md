@@ -30,7 +30,7 @@ Seed 48611 itself failed by the check's own fault. It took a namespace to be at 
 It now wants two clear looks (a6ed2eb).
 
 `TestTheLeaderDiesAtEachStepOfARepair` failed once at 0cfb10b, saying four times that the worker had not begun. It had. The test did not watch for batched reads, which small packs have used since entry 29, and so saw
-the worker only when it fell back to single reads. In six more set-ups with both watched, the two that "missed" had 12 batched reads each. We first had it watch for both, and a review showed that this lost a case: a source that dies under a repair. Picking a layout did not force that either (4 misses in 10), since sources are drawn at random. Holding the batched reads forced another race, as a second review showed. So the test asks for just what it did, and a set-up in which the worker is seen to read from six living stores is drawn again, and not counted among the four.
+the worker only when it fell back to single reads. In six more set-ups with both watched, the two that "missed" had 12 batched reads each. We first had it watch for both, and a review showed that this lost a case: a source that dies under a repair. Picking a layout did not force that either (4 misses in 10), since sources are drawn at random. Holding the batched reads forced another race, as a second review showed. So the test asks for just what it did, and a set-up in which the held order's shard is seen on the worker's disk, with no single read, is drawn again, and not counted among the four.
 
 **One fix was wrong.** Two dead nodes can each make `node rm` refuse the other (simulation, seed 939). 114386f let it go ahead, and so could have given up the last copy of a pack without `--force`. A review found that, and it was taken back.
 

@@ -3,15 +3,14 @@ package ordeal
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-imaging/varve/test/harness"
 )
-
-// stripeSources is how many stores a repair reads a stripe from.
-const stripeSources = 6
 
 // death kills a node at one step of a race's work. It returns an error if the work was not at that step.
 type death struct {
@@ -141,16 +140,20 @@ func leaderDiesBeforeTheReading(r *race) error {
 	calls := r.Watch(r.t, harness.Requests, func(m harness.Message) bool {
 		return m.From == r.worker && (m.Kind == kindGet || m.Kind == kindPut) && bytes.Contains(m.Request, namespace)
 	})
-	batched := r.Watch(r.t, harness.Requests, func(m harness.Message) bool {
-		return m.From == r.worker && m.Kind == kindGetMany && bytes.Contains(m.Request, namespace)
-	})
 	r.Kill(r.leader)
 	r.orders.Release()
-	missed := sprung(calls, "the worker did not begin")
-	if missed != nil && r.protection == "erasure" && len(batched.Caught()) >= stripeSources {
-		return errOtherDraw
+	wrote := false
+	for began := time.Now(); time.Since(began) <= stretched(entryPatience); time.Sleep(20 * time.Millisecond) {
+		if len(calls.Caught()) > 0 {
+			return nil
+		}
+		// The collector may take the shard again, so it is looked for all along.
+		wrote = wrote || slices.ContainsFunc(slices.Collect(maps.Keys(r.peer.Shards(r.ns.ID, r.worker))), r.isNew)
 	}
-	return missed
+	if wrote && r.protection == "erasure" {
+		return errOtherDraw // The held order was carried out with batched reads alone, so none was from the dead leader.
+	}
+	return errors.New("the worker did not begin")
 }
 
 func leaderDiesBeforeTheEntry(r *race) error {
