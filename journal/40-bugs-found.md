@@ -40,6 +40,7 @@ the worker only when it fell back to single reads. In six more set-ups with both
 
 - **`test/promises`, seed 90217, failed `protected` 36 times** at 0cfb10b: after two wipes, `stat` named one node twice in a stripe. Every file read back. `Spares` takes the place of a replaced disk as empty, so that
   node's new disk may take another of the pack's shards while its old one is still named. That fits all 36, and would cost no protection; but `stat` shows no incarnation, so the record cannot prove it. Not fixed.
+- **Of simulation seeds 100001 to 104000, at 8139205, two failed.** 103851 shows a node twice in a stripe, as above, and replays. In 101854 a group waited for `node rm` until the run gave up, so it could not be read back. Neither is analysed.
 - **Simulation seed 105 failed `needs-majority`** (at 0cfb10b too). The nodes' logs show a true majority: a learner got the vote 4 ms before a voter lost power, while the listing of replicas
   did not show it yet. Two readings of the record find the checker wrong (`seatsAround`). It is not changed yet: to excuse every outage while a newcomer is seated would be weaker.
 - A wait for the shared log, as for reclaiming or a snapshot, can now be overtaken by other groups' later appends for as long as the largest backlog lasts.
