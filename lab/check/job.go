@@ -82,8 +82,8 @@ func (r *Recorder) newJob(i int, late *sync.WaitGroup) *job {
 	return j
 }
 
-// library returns the job's Go client, which has a few of the gateways that were last heard.
-func (j *job) library() ClientDoor {
+// goClient returns the job's Go client, which has a few of the gateways that were last heard.
+func (j *job) goClient() ClientDoor {
 	if roster := j.run.roster.Load(); roster != j.roster {
 		heard := slices.Clone(roster.heard())
 		j.random.Shuffle(len(heard), func(a, b int) { heard[a], heard[b] = heard[b], heard[a] })
@@ -144,7 +144,7 @@ func (j *job) anyGateway() Door {
 
 func (j *job) door() Door {
 	if j.viaClient {
-		return j.library()
+		return j.goClient()
 	}
 	return j.anyGateway()
 }

@@ -24,19 +24,19 @@ func recurring(seed uint64) *Content {
 
 // probeRetention asks about versions near the edge of retention.
 func (j *job) probeRetention(ctx context.Context) {
-	ctx, cancel := j.patience(ctx, j.library())
+	ctx, cancel := j.patience(ctx, j.goClient())
 	defer cancel()
 	switch j.random.IntN(4) {
 	case 0:
-		j.ask(ctx, j.library(), kindLog, Call{Pin: j.drawVersion()})
+		j.ask(ctx, j.goClient(), kindLog, Call{Pin: j.drawVersion()})
 	case 1:
 		call := Call{Path: "d", Pin: j.drawVersion(), To: j.drawVersion()}
 		if j.oneIn(2) {
 			call.Pin, call.Snapshot = 0, j.snapshots[j.random.IntN(len(j.snapshots))]
 		}
-		j.ask(ctx, j.library(), kindDiff, call)
+		j.ask(ctx, j.goClient(), kindDiff, call)
 	default:
-		j.ask(ctx, j.library(), kindShow, Call{})
+		j.ask(ctx, j.goClient(), kindShow, Call{})
 	}
 }
 

@@ -23,7 +23,7 @@ func Strengthening() NamespaceLoad {
 // moves the rest of them just as they are being made stronger.
 func (j *job) runStrengthener(ctx context.Context, stop <-chan struct{}) {
 	put := func(protection string, changes ...Change) bool {
-		return j.attempt(ctx, j.library(), j.newRequest(j.declare(Write{Changes: changes, Protection: protection})), kindWrite).Code == CodeOK
+		return j.attempt(ctx, j.goClient(), j.newRequest(j.declare(Write{Changes: changes, Protection: protection})), kindWrite).Code == CodeOK
 	}
 	for j.rest(stop, j.load.Rest) {
 		files := make([]Change, strengthenedFiles)
@@ -42,7 +42,7 @@ func (j *job) runStrengthener(ctx context.Context, stop <-chan struct{}) {
 		for _, file := range files[len(files)/2:] {
 			if j.rest(stop, strengthenRest) {
 				ctx, cancel := context.WithTimeout(ctx, glanceBound)
-				j.Stat(ctx, j.library(), Call{Path: file.Path})
+				j.Stat(ctx, j.goClient(), Call{Path: file.Path})
 				cancel()
 			}
 		}

@@ -15,7 +15,7 @@ const (
 func (j *job) runWatcher(ctx context.Context, stop <-chan struct{}) {
 	for j.rest(stop, max(j.load.Rest, watcherRest)) {
 		ctx, cancel := context.WithTimeout(ctx, glanceBound)
-		j.Stat(ctx, j.library(), Call{Path: j.drawPath()})
+		j.Stat(ctx, j.goClient(), Call{Path: j.drawPath()})
 		cancel()
 	}
 }
@@ -45,7 +45,7 @@ func (j *job) runScribe(ctx context.Context, stop <-chan struct{}) {
 		put := Change{Path: j.drawPath(), Content: &Content{j.random.Uint64() | uniqueSeeds, 100 + j.random.Int64N(4<<10)}}
 		req := j.newRequest(j.declare(Write{Changes: []Change{put}}))
 		if call := j.send(ctx, j.anyGateway(), req, Call{Kind: kindWrite}); call.Code == CodeOK {
-			j.Stat(ctx, j.library(), Call{Path: put.Path, Pin: call.Version})
+			j.Stat(ctx, j.goClient(), Call{Path: put.Path, Pin: call.Version})
 		}
 		sent = append(sent, req)
 		if i := j.random.IntN(scribeMemory); i < len(sent) {
