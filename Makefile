@@ -11,22 +11,44 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build test faults fuzz simulate mutants ordeal model seeds soak scale-bench lint proto demo clean
-.NOTPARALLEL:
+.PHONY: build test test-tools race-build faults fuzz simulate mutants ordeal model seeds soak scale-bench peers lint alerts proto profile reference demo clean
 
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
+# The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
 build:
-	CGO_ENABLED=0 go build -o bin/ ./cmd/varve ./cmd/varve-lab
+	CGO_ENABLED=0 go build -pgo=cmd/varve/cpu.pgo -ldflags '-X github.com/tidewater-imaging/varve/internal/base/build.version=$(VERSION)' -o bin/ ./cmd/varve ./cmd/varve-lab
 
 PACKAGES = $$(go list ./... | grep -Ev "^$$(go list -m)/test(/|$$)")
+# Under the race detector these start first, so that the others do not end long before them.
+SLOWEST = ./internal/node ./internal/storage/store ./internal/metadata/consensus
+LONGEST = ./test/endtoend ./test/promises ./test/ordeal
 
 # The packages' tests run twice: all at once, and a few at a time under the race detector, whose shadow memory
 # for hundreds of in-memory disks at once stalls a whole process for seconds (journal 19).
-# The tests in test/ start real clusters, so they run last and have the machine to themselves.
-test: build lint model
+# Even the first time internal/node runs alone: its dozens of clusters share one process, and stall beside the compilers (journal 72).
+# Both take 200 seeds of the namespace's model. It has one goroutine, so its 10,000 are run without the race detector.
+# The tests in test/ start real clusters, so they run last and have the machine to themselves, four packages at a time and the longest first.
+# What comes before them all looks at no clock, and so runs side by side. Spin is installed first, since apt runs one at a time.
+test:
+	scripts/need-spin.sh
+	$(MAKE) --no-print-directory --output-sync -j build lint model test-tools race-build
+	go test ./internal/node
+	go test $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
+	GOGC=800 go test -count=1 -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
+	go test -race -p 4 -parallel 4 $(SLOWEST) $(PACKAGES)
+	go test -count=1 -timeout 30m -p 4 $(LONGEST) ./test/...
+
+test-tools:
 	scripts/need-etcd.sh
-	go test $(PACKAGES)
-	go test -race -p 4 -parallel 4 $(PACKAGES)
-	go test -count=1 -timeout 30m ./test/...
+	scripts/need-python.sh test/s3/testdata/requirements.txt
+	scripts/need-python.sh test/python/testdata/requirements.txt
+	scripts/need-rclone.sh
+	scripts/need-chromium.sh
+	$(MAKE) --no-print-directory alerts
+
+# It fills the build cache with every core, where the run itself would compile with four.
+race-build:
+	go test -race -run '^$$' $(PACKAGES)
 
 # The tests of healing, one at a time and under the whole of publish.json. LOAD should be at least half of what
 # `varve-lab load workloads/publish.json --find-max` finds on this machine. RUN picks tests by name.
@@ -46,14 +68,21 @@ soak:
 
 # Small operations must not feel a million files, nor a large commit hold up others. It wants a quiet machine.
 scale-bench:
-	go test -tags long -count=1 -v -timeout 60m -p 1 -run '^TestScale' ./internal/namespace ./test/long
+	go test -tags long -count=1 -v -timeout 90m -p 1 -run '^TestScale' ./internal/metadata/namespace ./test/long
+
+# What a node's upkeep of the cluster costs: on paper for 1,000 and 10,000 nodes, and then with NODES real processes,
+# idle and in storms. 200 take about 12 minutes, 20 GiB of memory and 4 GiB of disk.
+NODES ?= 200
+peers:
+	go test -p 1 -run '^$$' -bench '^BenchmarkLarge' ./internal/metadata/cluster ./internal/fleet/membership ./internal/fleet/replicas
+	CGO_ENABLED=0 go test -tags long -count=1 -v -timeout 60m -run '^TestPeers' ./test/long -peers.nodes $(NODES)
 
 # The namespace's state machine against its model, on many more seeds than `make test` takes.
 # A failure prints its seed, which `make seeds FIRST=<seed> SEEDS=1` replays with its whole log.
 FIRST ?= 1
 SEEDS ?= 100000
 seeds:
-	GOGC=800 go test -count=1 -timeout 0 -v -run TestRandomHistories ./internal/namespace -seeds.first $(FIRST) -seeds.count $(SEEDS)
+	GOGC=800 go test -count=1 -timeout 0 -v -run TestRandomHistories ./internal/metadata/namespace -seeds.first $(FIRST) -seeds.count $(SEEDS)
 
 # Every fuzzer for FUZZTIME, on one core each and JOBS at once. RUN picks them by name. `make test` runs only their
 # seeds and corpora. An input that fails is kept in its package's testdata/fuzz, where it fails `go test` until it is fixed.
@@ -75,14 +104,14 @@ REPLAYS ?= 0
 simulate: SEEDS = 1000
 simulate: JOBS = $$(getconf _NPROCESSORS_ONLN)
 simulate:
-	go run ./cmd/varve-simulate -first $(FIRST) -seeds $(SEEDS) -jobs $(JOBS) -replays $(REPLAYS) -overlay '$(OVERLAY)' $(FLAGS)
+	go run ./lab/simulation/varve-simulate -first $(FIRST) -seeds $(SEEDS) -jobs $(JOBS) -replays $(REPLAYS) -overlay '$(OVERLAY)' $(FLAGS)
 
 # Deliberate bugs, laid over the source. Each must be caught by one of the first SEEDS simulations. RUN picks them by name,
 # and FLAGS=-every goes on after a catch, to count how many seeds make one.
 mutants: SEEDS = 1000
 mutants: JOBS = $$(getconf _NPROCESSORS_ONLN)
 mutants:
-	go run ./cmd/varve-mutants -seeds $(SEEDS) -jobs $(JOBS) -run '$(RUN)' $(FLAGS)
+	go run ./lab/mutants/varve-mutants -seeds $(SEEDS) -jobs $(JOBS) -run '$(RUN)' $(FLAGS)
 
 # The life cycle's models hold in every interleaving, and break without any one of their rules.
 model:
@@ -93,11 +122,26 @@ lint:
 	$(call install,$(GOLANGCI_LINT))
 	.tools/golangci-lint run
 
+# The alert rules are sound, and fire when they should.
+alerts:
+	scripts/need-promtool.sh
+	PATH="$$PATH:.tools" promtool check rules deploy/alerts.yaml
+	PATH="$$PATH:.tools" promtool check config --syntax-only deploy/prometheus.yaml
+	PATH="$$PATH:.tools" promtool test rules deploy/alerts_test.yaml
+
+# docs/reference.md is made from the commands, the API's description, and a running node's metrics.
+reference:
+	go test -count=1 -run '^TestTheReference' ./internal/cli -reference "$(CURDIR)/docs/reference.md"
+
 proto:
 	$(call install,$(BUF))
 	$(call install,$(PROTOC_GEN_GO))
 	$(call install,$(VTPROTO))
-	cd proto && ../.tools/buf generate
+	cd proto && ../.tools/buf generate && ../.tools/buf generate --template buf.gen.store.yaml --path storepb
+
+# Renews the CPU profile that `build` optimises by. An old one does no harm, but helps less. It takes two minutes.
+profile:
+	scripts/profile.sh cmd/varve/cpu.pgo $(LOAD)
 
 demo: build
 	scripts/demo.sh

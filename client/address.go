@@ -3,8 +3,8 @@ package client
 import (
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 // Scheme starts every address.
@@ -13,7 +13,8 @@ const Scheme = "varve://"
 // Address names a file, a folder or a prefix at one version of a namespace.
 type Address struct {
 	Namespace string
-	// Ref is empty for the newest version, "v42" for a version, a snapshot's name, or an open transaction's "txn-…".
+	// Ref is empty for the newest version, "v42" for a version, a snapshot's or a branch's name, or an open transaction's "txn-…".
+	// "2027-06-01" is the last version up to the end of that day in UTC, and "~1" or "v1.0~2" count back.
 	Ref string
 	// Path has no leading slash. It is taken as it is: nothing in it is escaped.
 	Path string
@@ -58,9 +59,9 @@ func (a Address) host() string {
 }
 
 // Pin returns an address that stays at the version that a was just read at. A snapshot's name is kept,
-// since it cannot come to mean another version, and outlives its version's number. So is a transaction's ref.
+// since it cannot come to mean another version, and outlives its version's number. So is a branch's name or a transaction's ref.
 func (a Address) Pin(at uint64) Address {
-	if a.Ref == "" {
+	if names.IsMoving(a.Ref) {
 		a.Ref = VersionRef(at)
 	}
 	return a

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -43,7 +43,7 @@ func (c *Client) Audit(ctx context.Context, namespace string) (Audit, error) {
 		return Audit{}, localFailure(err).err
 	}
 	var out varvepb.AuditResponse
-	err = c.anywhere().read(ctx, func(gateway string) *failure {
+	err = c.anywhere().read(ctx, func(gateway route) *failure {
 		w := c.watch(ctx, gateway)
 		w.relax(3, 1+auditPatience/c.config.AnswerTimeout)
 		return c.exchange(w, "/v1/Audit", body, &out)

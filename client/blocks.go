@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // parallelHashes bounds the files that are hashed at once, and the blocks of each.
-const parallelHashes = 4
+const parallelHashes = 8
 
 // WithBlocks tells a source the hashes of its blocks, so that PublishOptions.SkipKnown need not read it for them.
 // They are taken on trust. If they are not cut at the namespace's block size, the whole file is uploaded.
@@ -25,6 +25,15 @@ func (s Source) Blocks(ctx context.Context, blockSize int64) ([]Block, error) {
 	if s.once || s.size < 0 || blockSize <= 0 {
 		return nil, invalid("only a source of known size that can be read again can be hashed, into blocks of a positive size")
 	}
+	like := make([]Block, (s.size+blockSize-1)/blockSize)
+	for i := range like {
+		like[i].Size = min(blockSize, s.size-int64(i)*blockSize)
+	}
+	return s.BlocksLike(ctx, like)
+}
+
+// BlocksLike is Blocks, cut where a file's are. One that came as an S3 multipart upload is also cut at the end of each part.
+func (s Source) BlocksLike(ctx context.Context, like []Block) ([]Block, error) {
 	r, err := s.reader()
 	if err != nil {
 		return nil, errs.From(err, Invalid)
@@ -36,10 +45,10 @@ func (s Source) Blocks(ctx context.Context, blockSize int64) ([]Block, error) {
 	if parallel {
 		group.SetLimit(parallelHashes)
 	}
-	blocks := make([]Block, (s.size+blockSize-1)/blockSize)
+	blocks, end := make([]Block, len(like)), int64(0)
 	for i := range blocks {
-		offset := int64(i) * blockSize
-		blocks[i].Size = min(blockSize, s.size-offset)
+		offset := end
+		blocks[i].Size, end = like[i].Size, end+like[i].Size
 		group.Go(func() error {
 			if parallel {
 				return hashBlock(groupCtx, io.NewSectionReader(at, offset, blocks[i].Size), &blocks[i])
@@ -52,7 +61,7 @@ func (s Source) Blocks(ctx context.Context, blockSize int64) ([]Block, error) {
 	case ctx.Err() != nil:
 		return nil, errs.New(Unavailable, "stopped early: %v", context.Cause(ctx))
 	case err == nil && parallel:
-		err = checkEnded(io.NewSectionReader(at, s.size, 1))
+		err = checkEnded(io.NewSectionReader(at, end, 1))
 	case err == nil:
 		err = checkEnded(r)
 	}

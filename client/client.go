@@ -20,20 +20,32 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // Config says where a cluster is and how patient to be with it. Only Endpoints is needed.
 type Config struct {
-	// Endpoints are gateways, as URLs or as host:port. Clients that are given the same ones agree on
-	// which of them serve a namespace.
+	// Endpoints are gateways, as URLs or as host:port, which means TLS if there is a key or a CAFile.
 	Endpoints []string `json:"endpoints"`
-	// GatewaysPerNamespace is how many gateways share a namespace's small operations. The fewer they
-	// are, the larger the batches that they form. 0 means 2.
-	GatewaysPerNamespace int `json:"-"`
+	// AccessKey and SecretKey say who is calling. Without them, only public namespaces can be read.
+	AccessKey string `json:"access_key,omitempty"`
+	SecretKey string `json:"secret_key,omitempty"`
+	// CAFile holds, in PEM, the authorities that the gateways' certificates may come from. Empty means the system's.
+	CAFile string `json:"ca_file,omitempty"`
 
+	// OnlyEndpoints keeps the client to its Endpoints. Otherwise, if it has several and all have TLS, it also uses the
+	// gateways that replies name for a namespace, once it has found that it can reach them.
+	OnlyEndpoints bool `json:"only_endpoints,omitempty"`
+
+	// HedgeAfter is the least time after which a small read or commit is sent to a second gateway too. 0 means 200 ms:
+	// at 50, one hiccup of a hot leader had all its jobs hedge at once, and each lose a connection (journal 63).
+	HedgeAfter time.Duration `json:"-"`
 	// RetryBudget is how long an operation is tried again while it makes no progress. 0 means 15 s.
 	// A namespace that says it is at work on something large is making progress.
 	// The context can end an operation sooner, but a write that it cuts off is left Unknown.
@@ -44,11 +56,19 @@ type Config struct {
 	// longer than a gateway takes to give up by itself. 0 means 20 s. Large transfers get twice as long.
 	AnswerTimeout time.Duration `json:"-"`
 
-	// Transport replaces the client's own connections. It must not send a request a second time.
+	// OnRefusal, if set, is told of each attempt that a gateway refuses as Overloaded, and of how long the refusal took.
+	// The operation may yet succeed. It must not block.
+	OnRefusal func(took time.Duration) `json:"-"`
+
+	// MaxIdleConnections bounds those kept for small requests, and as many again for uploads. 0 means 512.
+	MaxIdleConnections int `json:"-"`
+
+	// Transport replaces the client's own connections. It must not send a request a second time, and TLS is its business.
 	Transport http.RoundTripper `json:"-"`
 }
 
 // LoadConfig reads a JSON file with "endpoints", such as the cluster.json that `varve dev` writes.
+// Its "ca_file" may be relative to its own folder.
 func LoadConfig(file string) (Config, error) {
 	var config Config
 	data, err := os.ReadFile(file)
@@ -61,6 +81,9 @@ func LoadConfig(file string) (Config, error) {
 	if len(config.Endpoints) == 0 {
 		return config, errs.New(Invalid, `%s lists no "endpoints"`, file)
 	}
+	if config.CAFile != "" && !filepath.IsAbs(config.CAFile) {
+		config.CAFile = filepath.Join(filepath.Dir(file), config.CAFile)
+	}
 	return config, nil
 }
 
@@ -68,26 +91,40 @@ func LoadConfig(file string) (Config, error) {
 type Client struct {
 	config    Config
 	transport http.RoundTripper
-	gateways  *gateways
-	clocks    clocks
+	// own lies beneath it, unless the Config has a Transport.
+	own      *pool
+	gateways *gateways
+	clocks   clocks
+	pace     pace
+	// statusTurn counts the times that Status has left its gateway for another.
+	statusTurn atomic.Uint64
 }
 
 // New returns a client. It connects only when it is first used.
 func New(config Config) (*Client, error) {
-	if config.GatewaysPerNamespace < 0 || min(config.RetryBudget, config.SilenceTimeout, config.AnswerTimeout) < 0 {
+	if config.MaxIdleConnections < 0 || min(config.HedgeAfter, config.RetryBudget, config.SilenceTimeout, config.AnswerTimeout) < 0 {
 		return nil, errs.New(Invalid, "no number in a client's config may be negative")
 	}
+	config.HedgeAfter = cmp.Or(config.HedgeAfter, 200*time.Millisecond)
 	config.RetryBudget = cmp.Or(config.RetryBudget, 15*time.Second)
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 4*time.Second)
 	config.AnswerTimeout = cmp.Or(config.AnswerTimeout, 20*time.Second)
-	gateways, err := newGateways(config.Endpoints, cmp.Or(config.GatewaysPerNamespace, 2))
+	gateways, err := newGateways(config.URLs())
 	if err != nil {
 		return nil, err
 	}
+	// Without TLS, an address might be another cluster's, and would be sent the key in the clear.
+	plain := slices.ContainsFunc(gateways.urls, func(url string) bool { return !strings.HasPrefix(url, "https://") })
+	gateways.mayAdd = !config.OnlyEndpoints && gateways.listed > 1 && !plain
 	c := &Client{config: config, transport: config.Transport, gateways: gateways}
 	if c.transport == nil {
-		c.transport = newTransport(config)
+		c.own = &pool{Transport: newTransport(config)}
+		if err := config.Secure(c.own.Transport); err != nil {
+			return nil, err
+		}
+		c.transport = c.own
 	}
+	c.transport = config.WithKey(c.transport)
 	gateways.probe = func(url string) bool { return probe(context.Background(), c.transport, url, config.SilenceTimeout) }
 	return c, nil
 }
@@ -98,6 +135,7 @@ func newTransport(config Config) *http.Transport {
 		DialContext:         dialer.DialContext,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 64,
+		MaxIdleConns:        cmp.Or(config.MaxIdleConnections, 512),
 		// Shorter than a gateway's own limit: a write into a connection that is being closed is in doubt.
 		IdleConnTimeout: 50 * time.Second,
 		// An upload waits for the gateway's consent until the watchdog gives up on it.
@@ -107,7 +145,7 @@ func newTransport(config Config) *http.Transport {
 
 // Close drops the client's idle connections. A Transport from the Config is left to its owner.
 func (c *Client) Close() {
-	if own, ok := c.transport.(*http.Transport); ok && c.config.Transport == nil {
-		own.CloseIdleConnections()
+	if c.own != nil {
+		c.own.CloseIdleConnections()
 	}
 }

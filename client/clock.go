@@ -69,7 +69,7 @@ func (c *Client) clock(ctx context.Context, namespace string) (clock, error) {
 
 func (c *Client) fetchNamespace(ctx context.Context, name string) (*varvepb.Namespace, clock, error) {
 	var ns varvepb.Namespace
-	if err := c.query(ctx, c.near(name), "GetNamespace", &varvepb.GetNamespaceRequest{Name: name}, &ns); err != nil {
+	if err := c.query(ctx, c.briefRead(name), "GetNamespace", &varvepb.GetNamespaceRequest{Name: name}, &ns); err != nil {
 		return nil, clock{}, err
 	}
 	return &ns, c.clocks.hear(name, ns.Id, ns.LoggedMs), nil

@@ -9,10 +9,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"strings"
-	"sync/atomic"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -25,11 +25,11 @@ type reply interface{ UnmarshalVT([]byte) error }
 
 // query calls a method that changes nothing.
 func (c *Client) query(ctx context.Context, r *retrier, method string, in request, out reply) error {
-	return r.read(ctx, func(gateway string) *failure { return c.call(ctx, gateway, method, in, out) })
+	return r.read(ctx, func(gateway route) *failure { return c.call(ctx, gateway, method, in, out) })
 }
 
 // call makes one attempt at a method.
-func (c *Client) call(ctx context.Context, gateway, method string, in request, out reply) *failure {
+func (c *Client) call(ctx context.Context, gateway route, method string, in request, out reply) *failure {
 	body, err := in.MarshalVT()
 	if err != nil {
 		return localFailure(err)
@@ -38,34 +38,55 @@ func (c *Client) call(ctx context.Context, gateway, method string, in request, o
 }
 
 // post makes one attempt with a body that is in memory.
-func (c *Client) post(ctx context.Context, gateway, path string, body []byte, out reply) *failure {
-	return c.exchange(c.watch(ctx, gateway), path, body, out)
+func (c *Client) post(ctx context.Context, gateway route, path string, body []byte, out reply) *failure {
+	data, f := hedged(ctx, c, gateway, func(w *watchdog) ([]byte, *failure) { return c.fetch(w, path, body) }, nil)
+	return unmarshal(gateway.url, data, f, out)
 }
 
-// exchange is post under a given watchdog, which it stops.
+// exchange is post to just one gateway, under a given watchdog, which it stops.
 func (c *Client) exchange(w *watchdog, path string, body []byte, out reply) *failure {
+	data, f := c.fetch(w, path, body)
+	return unmarshal(w.url, data, f, out)
+}
+
+func (c *Client) fetch(w *watchdog, path string, body []byte) ([]byte, *failure) {
 	defer w.stop()
 
-	// An attempt that never had a connection reached nobody. net/http sends a POST again by itself only
-	// if it wrote none of it (or under an Idempotency-Key header, which is therefore never set), so it
-	// is the last connection that counts. A transport that tells nothing leaves the doubt.
-	var unsent atomic.Bool
-	unsent.Store(w.ctx.Err() != nil)
-	trace := &httptrace.ClientTrace{
-		GetConn: func(string) { unsent.Store(true) },
-		GotConn: func(httptrace.GotConnInfo) { unsent.Store(false) },
+	// Only this makes it sure that an attempt whose time is up goes nowhere: a transport may send what it is given.
+	if err := w.ctx.Err(); err != nil {
+		f := w.lost(err)
+		f.doubt = false
+		return nil, f
 	}
-	req, err := newRequest(httptrace.WithClientTrace(w.ctx, trace), http.MethodPost, w.gateway+path, bytes.NewReader(body))
+	req, err := w.newRequest(http.MethodPost, path, bytes.NewReader(body))
 	if err != nil {
-		return localFailure(err)
+		return nil, localFailure(err)
 	}
 	response, err := c.transport.RoundTrip(req)
 	if err != nil {
 		f := w.lost(err)
-		f.doubt = !unsent.Load() && !isDialError(err)
-		return f
+		f.doubt = !w.unsent.Load() && !isDialError(err)
+		return nil, f
 	}
-	return decode(w, response, out)
+	defer response.Body.Close()
+	return receive(w, response)
+}
+
+// newRequest returns one whose fate the watchdog follows.
+func (w *watchdog) newRequest(method, path string, body io.Reader) (*http.Request, error) {
+	// An attempt that never had a connection reached nobody. net/http sends a POST again by itself only
+	// if it wrote none of it (or under an Idempotency-Key header, which is therefore never set), so it
+	// is the last connection that counts. A transport that tells nothing leaves the doubt.
+	trace := &httptrace.ClientTrace{
+		GetConn:        func(string) { w.unsent.Store(true) },
+		GotConn:        func(httptrace.GotConnInfo) { w.unsent.Store(false) },
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { w.processing.Store(true); return nil },
+	}
+	req, err := newRequest(httptrace.WithClientTrace(w.ctx, trace), method, w.url+path, body)
+	if err == nil && w.asksProcessing {
+		req.Header["Prefer"] = []string{varvepb.PreferProcessing}
+	}
+	return req, err
 }
 
 func isDialError(err error) bool {
@@ -85,31 +106,44 @@ func newRequest(ctx context.Context, method, url string, body io.Reader) (*http.
 	return req, nil
 }
 
-// decode reads a reply into out and closes it. With a nil out, only a refusal is expected. Whatever is not
-// Varve's own word, such as a proxy's error page, says nothing about what became of the request.
+// decode reads a reply into out and closes it. With a nil out, only a refusal is expected.
 func decode(w *watchdog, response *http.Response, out reply) *failure {
 	defer response.Body.Close()
+	data, f := receive(w, response)
+	return unmarshal(w.url, data, f, out)
+}
+
+func unmarshal(gateway string, data []byte, f *failure, out reply) *failure {
+	if f == nil && (out == nil || out.UnmarshalVT(data) != nil) {
+		return noAnswer(gateway, errors.New("its reply is not Varve's"))
+	}
+	return f
+}
+
+// receive returns the body of a success. Whatever is not Varve's own word, such as a proxy's error
+// page, says nothing about what became of the request.
+func receive(w *watchdog, response *http.Response) ([]byte, *failure) {
 	foreign := func() *failure {
-		return noAnswer(w.gateway, fmt.Errorf("its reply (%s) is not Varve's", response.Status))
+		return noAnswer(w.url, fmt.Errorf("its reply (%s) is not Varve's", response.Status))
 	}
 	if !strings.HasPrefix(response.Header.Get("Content-Type"), varvepb.ContentType) || response.ContentLength > maxReplyBytes {
-		return foreign()
+		return nil, foreign()
 	}
 	body, err := readAll(io.LimitReader(response.Body, maxReplyBytes+1), response.ContentLength)
-	if err != nil {
-		return w.lost(err)
+	switch {
+	case err != nil:
+		return nil, w.lost(err)
+	case len(body) > maxReplyBytes:
+		return nil, foreign()
 	}
-	if response.StatusCode/100 == 2 {
-		if out == nil || len(body) > maxReplyBytes || out.UnmarshalVT(body) != nil {
-			return foreign()
-		}
-		return nil
+	if w.hear(response); response.StatusCode/100 == 2 {
+		return body, nil
 	}
 	var refusal varvepb.Failure
 	if refusal.UnmarshalVT(body) != nil || !isCode(refusal.GetError().GetCode()) {
-		return foreign()
+		return nil, foreign()
 	}
-	return &failure{err: refusal.Error, answered: true, doubt: refusal.Error.Code == Unknown && !refusal.Error.StaleRequest}
+	return nil, &failure{err: refusal.Error, answered: true, doubt: refusal.Error.Code == Unknown && !refusal.Error.StaleRequest}
 }
 
 // readAll reads `size` bytes in one allocation. If the size is unknown, or too large to take on trust,

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -17,7 +17,7 @@ type File struct {
 	// Version is the version that last wrote the path, and 0 for what a transaction has written itself.
 	Version     uint64 `json:"version"`
 	ContentType string `json:"content_type,omitempty"`
-	// Metadata is left out of listings.
+	// Metadata is left out of listings that do not ask for it.
 	Metadata map[string]string `json:"metadata,omitempty"`
 	// Modified is the wall-clock time of that commit, for people. It decides nothing.
 	Modified time.Time `json:"modified,omitzero"`
@@ -55,7 +55,7 @@ func (c *Client) Stat(ctx context.Context, file Address) (Stat, error) {
 	}
 	in := &varvepb.StatRequest{Namespace: file.Namespace, Ref: file.Ref, Path: file.Path}
 	var out varvepb.StatResponse
-	if err := c.query(ctx, c.near(file.Namespace), "Stat", in, &out); err != nil {
+	if err := c.query(ctx, c.briefRead(file.Namespace), "Stat", in, &out); err != nil {
 		return Stat{}, err
 	}
 	stat := Stat{File: decodeFile(out.File), At: out.At}
@@ -72,6 +72,8 @@ type ListOptions struct {
 	Recursive bool
 	// Blocks asks for the hash and size of each file's blocks.
 	Blocks bool
+	// Metadata asks for each file's.
+	Metadata bool
 	// Limit bounds a page: at most 10,000, and 0 means 1,000.
 	Limit int
 	// From is the Next of the page before. The address must then be pinned to that page's At.
@@ -95,7 +97,7 @@ func (c *Client) List(ctx context.Context, prefix Address, options ListOptions) 
 	}
 	in := &varvepb.ListRequest{
 		Namespace: prefix.Namespace, Ref: prefix.Ref, Prefix: prefix.Path,
-		Recursive: options.Recursive, From: options.From, Limit: uint32(options.Limit), Blocks: options.Blocks,
+		Recursive: options.Recursive, From: options.From, Limit: uint32(options.Limit), Blocks: options.Blocks, Metadata: options.Metadata,
 	}
 	var out varvepb.ListResponse
 	if err := c.query(ctx, c.near(prefix.Namespace), "List", in, &out); err != nil {

@@ -7,29 +7,41 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // A gateway that fails is avoided for twice as long each time, until it answers again.
 const (
 	minAvoid = 5 * time.Second
 	maxAvoid = time.Minute
+	// One that was only late is left for less at first, or every stall would send its clients elsewhere for seconds.
+	minAvoidLate = 200 * time.Millisecond
 )
 
 // gateways chooses where each attempt goes. A gateway is known by its index.
 type gateways struct {
-	urls   []string
-	hashes []uint64
-	// rank is the place, in each namespace's order of gateways, that this client keeps to.
-	rank int
-
+	// The first `listed` gateways are the config's. Others that replies name are added, if mayAdd is set.
+	listed int
+	mayAdd bool
+	// salt sets this client apart from others that have the same choice.
+	salt uint64
 	// probe, if set, reports whether a gateway shows a sign of life.
 	probe func(url string) bool
+	// inFlight counts the brief attempts under way.
+	inFlight atomic.Int64
 
 	mu      sync.Mutex
+	urls    []string
+	hashes  []uint64
 	avoided map[int]avoidance
+	// late is the last avoidance for lateness, which outlives the gateway's next answer.
+	late  avoidance
+	homes map[string]*home
+	// scouting is set while a gateway that is not listed is being probed.
+	scouting bool
 }
 
 type avoidance struct {
@@ -39,11 +51,11 @@ type avoidance struct {
 	mute bool
 }
 
-func newGateways(endpoints []string, perNamespace int) (*gateways, error) {
+func newGateways(endpoints []string) (*gateways, error) {
 	if len(endpoints) == 0 {
 		return nil, errs.New(Invalid, "no endpoint was given")
 	}
-	g := &gateways{avoided: map[int]avoidance{}}
+	g := &gateways{avoided: map[int]avoidance{}, homes: map[string]*home{}, salt: rand.Uint64()}
 	for _, endpoint := range endpoints {
 		if !strings.Contains(endpoint, "://") {
 			endpoint = "http://" + endpoint
@@ -57,34 +69,43 @@ func newGateways(endpoints []string, perNamespace int) (*gateways, error) {
 			g.urls, g.hashes = append(g.urls, endpoint), append(g.hashes, hash)
 		}
 	}
-	g.rank = rand.IntN(min(perNamespace, len(g.urls)))
+	g.listed = len(g.urls)
 	return g, nil
 }
 
-// pick returns a gateway that is not in `tried`, which must leave one. It prefers those that are not
-// avoided. With the same key every client draws from the same few (rendezvous hashing).
+func (g *gateways) url(i int) string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.urls[i]
+}
+
+// pick returns a listed gateway that is not in `tried`, or -1. It prefers those that are not avoided.
 func (g *gateways) pick(key uint64, tried []int) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	untried := func(i int) bool { return !slices.Contains(tried, i) }
-	healthy := untried
-	if len(g.avoided) > 0 {
-		now := time.Now()
-		g.probeMute(now)
-		healthy = func(i int) bool { return untried(i) && !now.Before(g.avoided[i].until) }
-	}
-	if i := g.ranked(key, healthy); i >= 0 {
-		return i
-	}
-	return g.ranked(key, untried)
+	return g.pickListed(key, 0, tried)
 }
 
-// ranked returns the eligible gateway at this client's rank, or the last if they are fewer, or -1.
-func (g *gateways) ranked(key uint64, eligible func(int) bool) int {
+func (g *gateways) pickListed(key uint64, rank int, tried []int) int {
+	g.probeMute()
+	if i := g.ranked(key, rank, g.listed, func(i int) bool { return g.usable(i, tried) }); i >= 0 {
+		return i
+	}
+	return g.ranked(key, rank, g.listed, func(i int) bool { return !slices.Contains(tried, i) })
+}
+
+func (g *gateways) usable(i int, tried []int) bool {
+	old, avoided := g.avoided[i]
+	return !slices.Contains(tried, i) && (!avoided || !old.mute && !time.Now().Before(old.until))
+}
+
+// ranked puts the eligible ones of the first `count` gateways in an order that depends only on the key (rendezvous
+// hashing). It returns the one at that rank, or the last if they are fewer, or -1.
+func (g *gateways) ranked(key uint64, rank, count int, eligible func(int) bool) int {
 	chosen, ceiling := -1, uint64(0)
-	for range g.rank + 1 {
+	for range rank + 1 {
 		best, bestScore := -1, uint64(0)
-		for i, hash := range g.hashes {
+		for i, hash := range g.hashes[:count] {
 			score := mix(hash ^ key)
 			if score >= bestScore && (chosen < 0 || score < ceiling) && eligible(i) {
 				best, bestScore = i, score
@@ -98,13 +119,13 @@ func (g *gateways) ranked(key uint64, eligible func(int) bool) int {
 	return chosen
 }
 
-// probeMute goes on avoiding the mute gateways whose time is up, until a probe in the background has had an answer.
-func (g *gateways) probeMute(now time.Time) {
+// probeMute goes on avoiding the mute, listed gateways whose time is up, until a probe in the background has had an answer.
+func (g *gateways) probeMute() {
 	for i, old := range g.avoided {
-		if old.mute && g.probe != nil && !now.Before(old.until) {
+		if now := time.Now(); old.mute && i < g.listed && g.probe != nil && !now.Before(old.until) {
 			g.extend(i, now, true)
 			go func() {
-				if g.probe(g.urls[i]) {
+				if g.probe(g.url(i)) {
 					g.trust(i)
 				}
 			}()
@@ -121,6 +142,21 @@ func (g *gateways) avoidAs(i int, mute bool) {
 	if now := time.Now(); !now.Before(g.avoided[i].until) {
 		g.extend(i, now, mute)
 	}
+}
+
+// avoidLate is for a gateway that another has overtaken. A probe ends it, so a paused one gets no more requests.
+func (g *gateways) avoidLate(i int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, span := time.Now(), minAvoidLate
+	if now.Before(g.avoided[i].until) {
+		return
+	}
+	if now.Sub(g.late.until) < g.late.span+time.Second {
+		span = min(2*g.late.span, maxAvoid)
+	}
+	g.late = avoidance{until: now.Add(span + rand.N(span/2)), span: span, mute: true}
+	g.avoided[i] = g.late
 }
 
 func (g *gateways) extend(i int, now time.Time, mute bool) {

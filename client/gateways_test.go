@@ -14,31 +14,9 @@ func shuffledGateways(t *testing.T) *gateways {
 	for _, i := range rand.Perm(12) {
 		endpoints = append(endpoints, fmt.Sprintf("10.0.0.%d:9400", i))
 	}
-	g, err := newGateways(endpoints, 2)
+	g, err := newGateways(endpoints)
 	wantCode(t, err, "")
 	return g
-}
-
-func TestAllClientsKeepToTheSameTwoGatewaysForANamespace(t *testing.T) {
-	load := map[string]int{}
-	for n := range 200 {
-		used := map[string]bool{}
-		for range 64 {
-			g := shuffledGateways(t)
-			used[g.urls[g.pick(hashString(fmt.Sprint("lab-", n)), nil)]] = true
-		}
-		if len(used) != 2 {
-			t.Fatalf("namespace %d uses %v", n, used)
-		}
-		for url := range used {
-			load[url]++
-		}
-	}
-	for url, namespaces := range load {
-		if len(load) != 12 || namespaces > 2*400/12 {
-			t.Fatalf("%s, one of %d in use, serves %d namespaces", url, len(load), namespaces)
-		}
-	}
 }
 
 func TestAnAvoidedGatewayIsPickedOnlyWhenNoOtherIsLeft(t *testing.T) {
@@ -59,7 +37,7 @@ func TestAnAvoidedGatewayIsPickedOnlyWhenNoOtherIsLeft(t *testing.T) {
 
 func TestAMuteGatewayGetsNoRequestUntilAProbeHasHadAnAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, err := newGateways([]string{"a:1", "b:1"}, 1)
+		g, err := newGateways([]string{"a:1", "b:1"})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -89,8 +67,8 @@ func TestAClientWithNoTimeToRetryLeavesAGatewayThatRefuses(t *testing.T) {
 	}
 	var asked []string
 	for range 2 {
-		_ = c.near("tiles").read(t.Context(), func(gateway string) *failure {
-			asked = append(asked, gateway)
+		_ = c.near("tiles").read(t.Context(), func(gateway route) *failure {
+			asked = append(asked, gateway.url)
 			return &failure{err: &Error{Code: Unavailable}, answered: true}
 		})
 	}

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -17,9 +17,11 @@ const maxLogPage = 1000
 type LogEntry struct {
 	Version uint64 `json:"version"`
 	// Time is by a wall clock, for people.
-	Time    time.Time `json:"time,omitzero"`
-	Author  string    `json:"author"`
-	Message string    `json:"message"`
+	Time   time.Time `json:"time,omitzero"`
+	Author string    `json:"author"`
+	// Committer is the name of the key that made the commit. Unlike the author, it cannot be chosen.
+	Committer string `json:"committer"`
+	Message   string `json:"message"`
 	// Changes is how many paths the commit changed.
 	Changes uint64 `json:"changes"`
 	// Action is written or deleted, in a file's log.
@@ -52,7 +54,7 @@ func (c *Client) Log(ctx context.Context, of Address, options LogOptions) iter.S
 			}
 			for _, e := range out.Entries {
 				entry := LogEntry{
-					Version: e.Version, Time: decodeTime(e.UnixMs), Author: e.Author, Message: e.Message,
+					Version: e.Version, Time: decodeTime(e.UnixMs), Author: e.Author, Committer: e.Committer, Message: e.Message,
 					Changes: e.Changes, Action: e.Action, Expired: e.Expired,
 				}
 				if yielded++; !yield(entry, nil) || yielded == options.Limit {

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -57,8 +57,11 @@ type Namespace struct {
 	RawBytes     uint64   `json:"raw_bytes"`
 	Snapshots    uint64   `json:"snapshots"`
 	Transactions uint64   `json:"transactions"`
+	Branches     uint64   `json:"branches"`
 	Settings     Settings `json:"settings"`
-	// Notes are what the owner should be told, such as protection that was fitted to a small cluster.
+	// Public says that anyone may read it, without a key.
+	Public bool `json:"public"`
+	// Notes are what the owner should be told, such as protection that is less than the usual.
 	Notes []string `json:"notes"`
 }
 
@@ -131,7 +134,7 @@ func (c *Client) UpdateNamespace(ctx context.Context, name string, settings Sett
 	}
 	var ns varvepb.Namespace
 	w := write{client: c, namespace: name, advice: "it is safe to set the same values again"}
-	w.send = func(gateway string, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
+	w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
 		ns.Reset()
 		return c.call(ctx, gateway, "UpdateNamespace", &varvepb.UpdateNamespaceRequest{Name: name, Settings: encoded, RequestId: id}, &ns)
 	}
@@ -220,7 +223,7 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 		Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas),
 		StagedBytes: ns.StagedBytes, Files: ns.Files, Bytes: ns.Bytes, Notes: orEmpty(ns.Notes),
 		Oldest: ns.Oldest, HistoricalBytes: ns.HistoricalBytes, StoredBytes: ns.StoredBytes, ReclaimableBytes: ns.ReclaimableBytes,
-		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions,
+		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions, Branches: ns.Branches, Public: ns.Public,
 		Settings: Settings{
 			Protection:     s.GetProtection(),
 			Copies:         s.GetCopies().GetData() + s.GetCopies().GetParity(),

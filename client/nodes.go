@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -26,6 +26,8 @@ type Node struct {
 	Roles    []string `json:"roles"`
 	Up       bool     `json:"up"`
 	Draining bool     `json:"draining"`
+	// Cell is that of its store. A small cluster has only cell 0.
+	Cell uint32 `json:"cell,omitempty"`
 	// WrittenOff says that it has been down for so long that its shards are rebuilt elsewhere.
 	WrittenOff  bool   `json:"written_off"`
 	Incarnation uint32 `json:"incarnation"`
@@ -47,6 +49,7 @@ func nodeOf(n *varvepb.Node) Node {
 	return Node{
 		Name: n.Name, State: state, Address: n.Address, Zone: n.Zone, Machine: n.Machine, Roles: orEmpty(n.Roles),
 		Up: n.Up, Draining: n.Draining, WrittenOff: n.WrittenOff, Incarnation: n.Incarnation, Replicas: int(n.Replicas), FreeBytes: n.FreeBytes,
+		Cell: n.Cell,
 	}
 }
 
@@ -105,7 +108,6 @@ type RemoveOptions struct {
 }
 
 // RemoveNode says that a node, which must be drained or down, is gone for good. The notes say what Force overruled.
-// If the node is back on a new or rebuilt disk, only the replicas that it lost are given up, and a note says so.
 func (c *Client) RemoveNode(ctx context.Context, name string, options RemoveOptions) (notes []string, err error) {
 	// Naming the incarnation keeps a retry from removing a new disk that has taken the name meanwhile.
 	nodes, err := c.ListNodes(ctx)
@@ -137,8 +139,8 @@ func (c *Client) OkToStop(ctx context.Context, nodes ...string) (StopVerdict, er
 }
 
 // patiently returns an attempt at a method that has to hear from every namespace.
-func (c *Client) patiently(ctx context.Context, method string, in request, out reply) func(gateway string) *failure {
-	return func(gateway string) *failure {
+func (c *Client) patiently(ctx context.Context, method string, in request, out reply) func(gateway route) *failure {
+	return func(gateway route) *failure {
 		body, err := in.MarshalVT()
 		if err != nil {
 			return localFailure(err)

@@ -9,13 +9,16 @@ import (
 	"net/url"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // smallBytes is the most that a publish holds in memory, so that it can simply be sent again.
 const smallBytes = 1 << 20
+
+// A commit within these is cheap enough to be sent to a second gateway if the first is slow.
+const briefChanges, briefBytes = 16, 256 << 10
 
 // PublishOptions are the parts of a commit other than its changes.
 type PublishOptions struct {
@@ -27,11 +30,17 @@ type PublishOptions struct {
 	Key string
 	// IfHead makes the commit a Conflict unless this is the newest version.
 	IfHead *uint64
+	// OnConflict is for a transaction's commit. Without it the first committer wins.
+	OnConflict Resolution
 	// Protection overrides the namespace's for these files: auto, replicated or erasure.
 	Protection string
 	// SkipKnown hashes the larger files first, and uploads only the blocks that the namespace lacks.
 	// It costs a second reading, and does nothing for a publish with a Stream.
 	SkipKnown bool
+	// ResumeAs, with SkipKnown, lets a large publish that is cut off go on where it stopped when it is repeated. Its blocks
+	// go ahead, and the transaction that is written holds them; or else one that has this as its author, and expires
+	// if no repeat comes. Sources should be able to seek. Progress is then called from several goroutines.
+	ResumeAs string
 	// Progress is told how many of the files' bytes have been sent. The count starts again if the upload does.
 	Progress func(sentBytes int64)
 }
@@ -41,7 +50,7 @@ func (o *PublishOptions) encode(id *varvepb.RequestId) *varvepb.CommitOptions {
 }
 
 func (o *PublishOptions) advice(to Address) string {
-	if to.InTransaction() {
+	if to.Ref != "" {
 		return "look at the paths in the transaction, or abort it; a put without a condition can simply be repeated"
 	}
 	if o.Key != "" {
@@ -57,7 +66,10 @@ func (c *Client) Publish(ctx context.Context, namespace string, changes []Change
 	if err := checkCommit(namespace, changes); err != nil {
 		return Outcome{}, err
 	}
-	return c.publish(ctx, Address{Namespace: namespace}, changes, options)
+	to := Address{Namespace: namespace}
+	return c.publishResumably(ctx, to, changes, options, func(changes []Change, options PublishOptions) (Outcome, error) {
+		return c.publish(ctx, to, changes, options)
+	})
 }
 
 // Commit makes one version out of deletes, copies, moves and restores.
@@ -106,8 +118,8 @@ func (c *Client) commitSmall(ctx context.Context, to Address, changes []Change, 
 	for i := range changes {
 		in.Changes = append(in.Changes, changes[i].encode())
 	}
-	w := write{client: c, namespace: to.Namespace, advice: options.advice(to)}
-	w.send = func(gateway string, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+	w := write{client: c, namespace: to.Namespace, advice: options.advice(to), brief: len(changes) <= briefChanges}
+	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		in.Options = options.encode(id)
 		return c.call(ctx, gateway, "Commit", in, out)
 	}
@@ -119,8 +131,8 @@ func (c *Client) publishSmall(ctx context.Context, to Address, changes []byte, o
 	if options.Protection != "" {
 		path += "?protection=" + url.QueryEscape(options.Protection)
 	}
-	w := write{client: c, namespace: to.Namespace, advice: options.advice(to)}
-	w.send = func(gateway string, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+	w := write{client: c, namespace: to.Namespace, advice: options.advice(to), brief: len(changes) <= briefBytes}
+	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		body := appendPart(changes, commitPart(options.encode(id)))
 		// net/http may still be reading this body after a refusal, so a later attempt must append to a copy.
 		changes = slices.Clip(changes)

@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -81,9 +81,9 @@ func (c *Client) Open(ctx context.Context, file Address, options ReadOptions) (*
 	if r.large {
 		r.retrier = c.anywhere()
 	} else {
-		r.retrier = c.near(file.Namespace)
+		r.retrier = c.briefRead(file.Namespace)
 	}
-	err := r.retrier.read(ctx, func(gateway string) (f *failure) {
+	err := r.retrier.read(ctx, func(gateway route) (f *failure) {
 		r.Info, f = r.connect(gateway, options)
 		return f
 	})
@@ -153,7 +153,7 @@ func (r *Reader) resume(cause *failure) error {
 	if !r.retrier.again(r.ctx, cause) {
 		return cause.err
 	}
-	err := r.retrier.read(r.ctx, func(gateway string) *failure {
+	err := r.retrier.read(r.ctx, func(gateway route) *failure {
 		f := r.reconnect(gateway)
 		if f != nil && f.answered && f.err.Code == NotFound && r.newest && r.address.Ref != "" {
 			// The version has expired, but the newest may have the same contents.
@@ -174,9 +174,9 @@ func overtaken(file Address, err error) error {
 	return err
 }
 
-func (r *Reader) reconnect(gateway string) *failure {
+func (r *Reader) reconnect(gateway route) *failure {
 	rest := ReadOptions{Offset: r.Offset + r.done, Length: r.Length - r.done}
-	if r.address.InTransaction() || r.address.Ref == "" {
+	if r.address.Ref == "" || names.MayTakeWrites(r.address.Ref) {
 		rest.IfMatch = r.ETag
 	}
 	info, f := r.connect(gateway, rest)
@@ -188,24 +188,38 @@ func (r *Reader) reconnect(gateway string) *failure {
 	return f
 }
 
-func (r *Reader) connect(gateway string, options ReadOptions) (Info, *failure) {
-	w := r.client.watch(r.ctx, gateway)
-	if r.large {
-		w.relax(1, 2)
+// opened is a reply whose body is yet to be read.
+type opened struct {
+	watchdog *watchdog
+	body     io.ReadCloser
+	info     Info
+}
+
+func (o opened) close() {
+	_ = o.body.Close()
+	o.watchdog.stop()
+}
+
+func (r *Reader) connect(gateway route, options ReadOptions) (Info, *failure) {
+	o, f := hedged(r.ctx, r.client, gateway, func(w *watchdog) (opened, *failure) {
+		if r.large {
+			w.relax(1, 2)
+		}
+		body, info, f := r.get(w, options)
+		if w.rest(); f != nil {
+			w.stop()
+		}
+		return opened{w, body, info}, f
+	}, opened.close)
+	if f == nil {
+		r.watchdog, r.body, r.connectedAt = o.watchdog, o.body, r.done
 	}
-	body, info, f := r.get(w, options)
-	if f != nil {
-		w.stop()
-		return Info{}, f
-	}
-	w.rest()
-	r.watchdog, r.body, r.connectedAt = w, body, r.done
-	return info, nil
+	return o.info, f
 }
 
 func (r *Reader) get(w *watchdog, options ReadOptions) (io.ReadCloser, Info, *failure) {
 	path := url.URL{Path: "/v1/files/" + r.address.host() + "/" + r.address.Path}
-	req, err := newRequest(w.ctx, http.MethodGet, w.gateway+path.EscapedPath(), nil)
+	req, err := w.newRequest(http.MethodGet, path.EscapedPath(), nil)
 	if err != nil {
 		return nil, Info{}, localFailure(err)
 	}
@@ -222,10 +236,11 @@ func (r *Reader) get(w *watchdog, options ReadOptions) (io.ReadCloser, Info, *fa
 	if response.StatusCode/100 != 2 {
 		return nil, Info{}, decode(w, response, nil)
 	}
+	w.hear(response)
 	info, err := parseInfo(response, options)
 	if err != nil {
 		_ = response.Body.Close()
-		return nil, Info{}, noAnswer(w.gateway, err)
+		return nil, Info{}, noAnswer(w.url, err)
 	}
 	info.Path = r.address.Path
 	return response.Body, info, nil

@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"time"
+
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const (
@@ -14,8 +17,13 @@ const (
 // retrier leads one operation from gateway to gateway, and decides when it has tried for long enough.
 type retrier struct {
 	gateways *gateways
-	key      uint64
-	budget   time.Duration
+	// namespace is set for small work, which goes to its home's gateways. Other work goes by key.
+	namespace string
+	key       uint64
+	// brief work is hedged. Any final answer will do for it if it only reads.
+	brief, reads bool
+	budget       time.Duration
+	onRefusal    func(time.Duration)
 
 	deadline time.Time
 	failures int
@@ -28,13 +36,23 @@ type retrier struct {
 }
 
 // near returns a retrier for small work, which keeps to the namespace's own gateways so that batches form.
-func (c *Client) near(namespace string) *retrier { return c.newRetrier(hashString(namespace)) }
+func (c *Client) near(namespace string) *retrier {
+	r := c.newRetrier(0)
+	r.namespace = namespace
+	return r
+}
+
+func (c *Client) briefRead(namespace string) *retrier {
+	r := c.near(namespace)
+	r.brief, r.reads = true, true
+	return r
+}
 
 // anywhere returns a retrier for work that is best spread over all gateways.
 func (c *Client) anywhere() *retrier { return c.newRetrier(rand.Uint64()) }
 
 func (c *Client) newRetrier(key uint64) *retrier {
-	r := &retrier{gateways: c.gateways, key: key, budget: c.config.RetryBudget}
+	r := &retrier{gateways: c.gateways, key: key, budget: c.config.RetryBudget, onRefusal: c.config.OnRefusal}
 	r.progressed()
 	return r
 }
@@ -45,13 +63,44 @@ func (r *retrier) progressed() {
 	r.deadline, r.failures, r.backoff = r.started.Add(r.budget), 0, minBackoff
 }
 
-// next begins an attempt, and returns the URL of its gateway.
-func (r *retrier) next() string {
-	if len(r.tried) >= len(r.gateways.urls) {
-		r.tried = r.tried[:0]
+// route is where one attempt goes, and the operation that it belongs to.
+type route struct {
+	url string
+	of  *retrier
+}
+
+// hear notes which gateways a reply names for the namespace.
+func (to route) hear(response *http.Response) {
+	if named := response.Header[varvepb.HeaderGateways]; len(named) > 0 && to.of.namespace != "" {
+		to.of.gateways.hear(to.of.namespace, named[0])
 	}
-	r.gateway, r.started = r.gateways.pick(r.key, r.tried), time.Now()
-	return r.gateways.urls[r.gateway]
+}
+
+// try makes an attempt. It is counted before its gateway is chosen, or a whole burst could choose as if each were alone.
+func (r *retrier) try(attempt func(gateway route) *failure) *failure {
+	if r.brief {
+		r.gateways.inFlight.Add(1)
+		defer r.gateways.inFlight.Add(-1)
+	}
+	return attempt(r.next())
+}
+
+// next begins an attempt.
+func (r *retrier) next() route {
+	r.gateway, r.started = r.pick(r.tried), time.Now()
+	if r.gateway < 0 {
+		r.tried = r.tried[:0]
+		r.gateway = r.pick(nil)
+	}
+	return route{r.gateways.url(r.gateway), r}
+}
+
+// pick returns -1 if no gateway is left.
+func (r *retrier) pick(tried []int) int {
+	if r.namespace != "" {
+		return r.gateways.pickFor(r.namespace, tried)
+	}
+	return r.gateways.pick(r.key, tried)
 }
 
 // record notes how the attempt ended; nil is success.
@@ -65,8 +114,12 @@ func (r *retrier) record(ctx context.Context, f *failure) {
 		r.tried = r.tried[:0]
 		r.gateways.trust(r.gateway)
 	case f.local:
-	case f.working():
+	case f.working() || f.err.Code == Overloaded:
+		// Overload is waited out where it was met. To take it to other gateways would spread it to their namespaces.
 		r.gateways.trust(r.gateway)
+		if r.onRefusal != nil && !f.working() {
+			r.onRefusal(time.Since(r.started))
+		}
 	default:
 		r.tried = append(r.tried, r.gateway)
 		if !f.answered && ctx.Err() == nil {
@@ -100,7 +153,7 @@ func (r *retrier) again(ctx context.Context, f *failure) bool {
 }
 
 func (r *retrier) pause(f *failure) time.Duration {
-	if !f.answered && r.failures < len(r.gateways.urls) {
+	if !f.answered && r.failures < r.gateways.listed {
 		return 0 // Another gateway has no reason to wait for this one.
 	}
 	least := r.backoff
@@ -123,9 +176,9 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // run repeats an attempt that is safe to repeat until it succeeds, fails for good or is out of time.
 // It returns the failure that tells most, and whether any attempt was left in doubt.
-func (r *retrier) run(ctx context.Context, attempt func(gateway string) *failure) (last *failure, doubt bool) {
+func (r *retrier) run(ctx context.Context, attempt func(gateway route) *failure) (last *failure, doubt bool) {
 	for {
-		f := attempt(r.next())
+		f := r.try(attempt)
 		r.record(ctx, f)
 		if f == nil {
 			return nil, false
@@ -146,7 +199,7 @@ func telling(earlier, later *failure) *failure {
 }
 
 // read runs an attempt that changes nothing, and so leaves nothing in doubt.
-func (r *retrier) read(ctx context.Context, attempt func(gateway string) *failure) error {
+func (r *retrier) read(ctx context.Context, attempt func(gateway route) *failure) error {
 	f, _ := r.run(ctx, attempt)
 	if f == nil {
 		return nil

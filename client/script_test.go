@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -12,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -65,6 +66,7 @@ func newClient(t *testing.T, config Config) *Client {
 	if config.RetryBudget == 0 {
 		config.RetryBudget = time.Minute
 	}
+	config.HedgeAfter = cmp.Or(config.HedgeAfter, time.Hour) // A script counts its requests.
 	c, err := New(config)
 	if err != nil {
 		t.Fatal(err)

@@ -51,7 +51,7 @@ func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, pr
 		// Hashing may take longer than the transaction may idle, and the gateway cannot see that it is in use.
 		defer c.Transaction(to.Namespace, to.Ref).KeepAlive(ctx)()
 	}
-	hashed, err := hashSources(ctx, changes, int64(ns.Settings.BlockSize))
+	hashed, err := hashSources(ctx, changes, int64(ns.Settings.BlockSize), (*Source).worthSkipping)
 	if err != nil {
 		return nil, err
 	}
@@ -61,10 +61,8 @@ func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, pr
 			all = append(all, &blocks[i])
 		}
 	}
-	for batch := range slices.Chunk(all, maxFindBlocks) {
-		if err := c.keepFound(ctx, to.Namespace, protection, batch); err != nil {
-			return nil, err
-		}
+	if err := c.keepAllFound(ctx, to.Namespace, protection, all); err != nil {
+		return nil, err
 	}
 	known := skips{}
 	for i, blocks := range hashed {
@@ -76,13 +74,13 @@ func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, pr
 }
 
 // hashSources returns each change's blocks, or none where skipping is not worth it.
-func hashSources(ctx context.Context, changes []Change, blockSize int64) ([][]Block, error) {
+func hashSources(ctx context.Context, changes []Change, blockSize int64, worth func(*Source) bool) ([][]Block, error) {
 	hashed := make([][]Block, len(changes))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelHashes)
 	for i := range changes {
 		switch source := &changes[i].source; {
-		case !source.worthSkipping():
+		case !worth(source):
 		case source.blocks == nil:
 			group.Go(func() (err error) {
 				if hashed[i], err = source.Blocks(ctx, blockSize); err != nil {
@@ -106,6 +104,15 @@ func isCut(blocks []Block, size, blockSize int64) bool {
 		size -= b.Size
 	}
 	return size == 0
+}
+
+func (c *Client) keepAllFound(ctx context.Context, namespace, protection string, blocks []*Block) error {
+	for batch := range slices.Chunk(blocks, maxFindBlocks) {
+		if err := c.keepFound(ctx, namespace, protection, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // keepFound takes the hash from each block that the namespace lacks.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -26,7 +26,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, namespace, ref, name string
 		return Outcome{}, err
 	}
 	w := write{client: c, namespace: namespace, advice: "it is safe to repeat: if the snapshot was made, its name is then reported as taken"}
-	w.send = func(gateway string, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		return c.call(ctx, gateway, "CreateSnapshot", &varvepb.CreateSnapshotRequest{Namespace: namespace, Ref: ref, Name: name, RequestId: id}, out)
 	}
 	return w.run(ctx)
@@ -38,7 +38,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, namespace, name string) err
 		return err
 	}
 	w := write{client: c, namespace: namespace, advice: "it is safe to repeat: if the snapshot was deleted, it is then not found"}
-	w.send = func(gateway string, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		return c.call(ctx, gateway, "DeleteSnapshot", &varvepb.DeleteSnapshotRequest{Namespace: namespace, Name: name, RequestId: id}, out)
 	}
 	_, err := w.run(ctx)

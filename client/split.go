@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // What one write to a transaction may hold. A single change may have more blocks.
@@ -27,9 +27,15 @@ func (t *Transaction) Publish(ctx context.Context, changes []Change, options Pub
 		return Outcome{}, err
 	}
 	if options.Message != "" || options.Key != "" || options.IfHead != nil {
-		return Outcome{}, invalid("a message, an idempotency key and a condition on the head belong to the transaction's commit")
+		return Outcome{}, invalid("a message, an idempotency key and a condition on the head belong to the transaction's commit, or the branch's merge")
 	}
 	options.Author = ""
+	return t.client.publishResumably(ctx, t.Address(""), changes, options, func(changes []Change, options PublishOptions) (Outcome, error) {
+		return t.publish(ctx, changes, options)
+	})
+}
+
+func (t *Transaction) publish(ctx context.Context, changes []Change, options PublishOptions) (Outcome, error) {
 	blockSize := int64(maxBlockBytes)
 	fileBytes, _, once := measure(changes)
 	if len(changes) > 1 && (fileBytes < 0 || fileBytes > smallBytes) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -16,7 +16,7 @@ const soonestRenewal = 250 * time.Millisecond
 // Read it with the Client's methods, at its Address.
 type Transaction struct {
 	Namespace string `json:"namespace"`
-	// Ref is such as "txn-8f3ak2q7".
+	// Ref is such as "txn-8f3ak2q7", or a branch's name.
 	Ref string `json:"ref"`
 	// Base is the version that it began at. Only the handle from Begin has it.
 	Base uint64 `json:"base"`
@@ -28,11 +28,27 @@ type Transaction struct {
 type BeginOptions struct {
 	// TTL is how long it may go unused: from a second to 30 days. 0 means the gateway's default.
 	TTL time.Duration
+	// Bytes is the most that it will upload, if that is known. The namespace then sets that much staging room aside, or
+	// refuses at once. Without it, the youngest transaction fails with Full should the room run out.
+	Bytes uint64
 	// ReadOnly takes no writes, and only keeps its base from expiring. The base may then be any retained Ref.
 	ReadOnly bool
 	Ref      string
 	Author   string
+	// Branch makes it a branch: a transaction with this name for its ref, which does not expire, and begins at any
+	// retained Ref. It takes neither TTL nor Bytes. To commit it is to merge it, and to abort it is to delete it.
+	Branch string
 }
+
+// Resolution says what becomes of the paths that another commit has changed since a transaction's base.
+type Resolution string
+
+const (
+	// Ours makes them what the transaction sees there. One that it wrote on a condition is still a Conflict.
+	Ours Resolution = "ours"
+	// Theirs leaves them as the newest version has them.
+	Theirs Resolution = "theirs"
+)
 
 // TransactionInfo describes a transaction that has not ended.
 type TransactionInfo struct {
@@ -57,10 +73,14 @@ func (c *Client) Begin(ctx context.Context, namespace string, options BeginOptio
 	if options.TTL < 0 {
 		return nil, invalid("a transaction cannot idle for %v", options.TTL)
 	}
-	w := write{client: c, namespace: namespace, advice: "it is safe to begin another: one that nobody uses expires"}
-	w.send = func(gateway string, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+	w := write{client: c, namespace: namespace, advice: "it is safe to begin another: one that nobody uses expires", brief: true}
+	if options.Branch != "" {
+		w.advice = "it is safe to repeat: if the branch was made, its name is then reported as taken"
+	}
+	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		return c.call(ctx, gateway, "BeginTransaction", &varvepb.BeginTransactionRequest{
 			Namespace: namespace, TtlMs: encodeMs(options.TTL), RequestId: id, ReadOnly: options.ReadOnly, Ref: options.Ref, Author: options.Author,
+			Bytes: options.Bytes, Branch: options.Branch,
 		}, out)
 	}
 	outcome, err := w.run(ctx)
@@ -70,18 +90,38 @@ func (c *Client) Begin(ctx context.Context, namespace string, options BeginOptio
 	return &Transaction{Namespace: namespace, Ref: outcome.Transaction, Base: outcome.Version, client: c}, nil
 }
 
-// Transaction returns a handle on a transaction that any process began. It asks the cluster nothing.
+// Transaction returns a handle on a transaction or a branch that any process began. It asks the cluster nothing.
 func (c *Client) Transaction(namespace, ref string) *Transaction {
 	return &Transaction{Namespace: namespace, Ref: ref, client: c}
 }
 
 // ListTransactions returns those that have not ended, oldest first.
 func (c *Client) ListTransactions(ctx context.Context, namespace string) ([]TransactionInfo, error) {
-	if err := names.CheckNamespace(namespace); err != nil {
+	return c.listTransactions(ctx, &varvepb.ListTransactionsRequest{Namespace: namespace})
+}
+
+// ListBranches returns a namespace's branches, oldest first.
+func (c *Client) ListBranches(ctx context.Context, namespace string) ([]TransactionInfo, error) {
+	return c.listTransactions(ctx, &varvepb.ListTransactionsRequest{Namespace: namespace, Branches: true})
+}
+
+// MayChange reports whether an address lies in a transaction or a branch, where files may change between two reads.
+// Only the namespace can tell a branch's name from a snapshot's.
+func (c *Client) MayChange(ctx context.Context, a Address) (bool, error) {
+	if !names.IsName(a.Ref) {
+		return a.InTransaction(), nil
+	}
+	var out varvepb.ListResponse
+	err := c.query(ctx, c.near(a.Namespace), "List", &varvepb.ListRequest{Namespace: a.Namespace, Ref: a.Ref, Prefix: "/"}, &out)
+	return out.Branch, err
+}
+
+func (c *Client) listTransactions(ctx context.Context, in *varvepb.ListTransactionsRequest) ([]TransactionInfo, error) {
+	if err := names.CheckNamespace(in.Namespace); err != nil {
 		return nil, err
 	}
 	var out varvepb.ListTransactionsResponse
-	if err := c.query(ctx, c.near(namespace), "ListTransactions", &varvepb.ListTransactionsRequest{Namespace: namespace}, &out); err != nil {
+	if err := c.query(ctx, c.near(in.Namespace), "ListTransactions", in, &out); err != nil {
 		return nil, err
 	}
 	list := make([]TransactionInfo, len(out.Transactions))
@@ -97,22 +137,23 @@ func (t *Transaction) Address(path string) Address {
 }
 
 func (t *Transaction) check() error {
-	if !names.IsTransaction(t.Ref) {
-		return invalid("%.80q is not a transaction's ref, such as txn-8f3ak2q7", t.Ref)
+	if !names.MayTakeWrites(t.Ref) {
+		return invalid("%.80q is neither a branch's name nor a transaction's ref, such as txn-8f3ak2q7", t.Ref)
 	}
 	return t.Address("").check(names.CheckPrefix)
 }
 
 // Commit makes one version of all that the transaction has written, and waits however large that is. The
-// first committer wins on each path: the loser gets Conflict, and is ended. One that has expired is NotFound.
-// To commit it again gives the same answer. Of the options, Message, Author, Key and IfHead count.
+// first committer wins on each path: the loser gets a Conflict that lists them, and stays open. Write those again, or
+// commit with OnConflict. One that has expired is NotFound. To commit it again after it has committed gives the same version.
+// Of the options, Message, Author, Key, IfHead and OnConflict count.
 func (t *Transaction) Commit(ctx context.Context, options PublishOptions) (Outcome, error) {
 	if err := t.check(); err != nil {
 		return Outcome{}, err
 	}
 	w := write{client: t.client, namespace: t.Namespace, advice: "commit it again: a transaction commits at most once"}
-	w.send = func(gateway string, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
-		in := &varvepb.CommitTransactionRequest{Namespace: t.Namespace, Transaction: t.Ref, Options: options.encode(id)}
+	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+		in := &varvepb.CommitTransactionRequest{Namespace: t.Namespace, Transaction: t.Ref, Options: options.encode(id), OnConflict: string(options.OnConflict)}
 		return t.client.call(ctx, gateway, "CommitTransaction", in, out)
 	}
 	return w.run(ctx)
@@ -124,6 +165,16 @@ func (t *Transaction) Abort(ctx context.Context) error {
 		return err
 	}
 	in := &varvepb.TransactionRequest{Namespace: t.Namespace, Transaction: t.Ref}
+	if !names.IsTransaction(t.Ref) {
+		// A branch's name can be given again, so a late copy of this request must do nothing.
+		w := write{client: t.client, namespace: t.Namespace, advice: "it is safe to delete it again"}
+		w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
+			in.RequestId = id
+			return t.client.call(ctx, gateway, "AbortTransaction", in, &varvepb.AbortTransactionResponse{})
+		}
+		_, err := w.run(ctx)
+		return err
+	}
 	return t.client.change(ctx, "AbortTransaction", in, &varvepb.AbortTransactionResponse{}, "it is safe to abort it again")
 }
 
@@ -146,7 +197,7 @@ func (t *Transaction) KeepAlive(ctx context.Context) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for pause := soonestRenewal; sleep(ctx, pause); {
+		for pause := soonestRenewal; names.IsTransaction(t.Ref) && sleep(ctx, pause); {
 			info, err := t.Renew(ctx)
 			if Code(err) == NotFound || Code(err) == Invalid {
 				return

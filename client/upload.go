@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"strconv"
 	"time"
@@ -24,6 +26,9 @@ type upload struct {
 	// fileBytes is negative if it is not known.
 	fileBytes int64
 	known     skips
+	// arrived, if set, has the transaction keep the blocks and drop the changes. It is called whenever a gateway
+	// says that it has all the bytes, and will go on without the client.
+	arrived func()
 }
 
 func (u *upload) run(ctx context.Context) (Outcome, error) {
@@ -66,7 +71,7 @@ func (u *upload) run(ctx context.Context) (Outcome, error) {
 			furthest = sent.bytes
 			r.progressed()
 		}
-		if f.working() && u.to.InTransaction() {
+		if f.working() && u.to.Ref != "" {
 			c.awaitIdle(ctx, u.to)
 		}
 		last = telling(last, f)
@@ -76,18 +81,21 @@ func (u *upload) run(ctx context.Context) (Outcome, error) {
 	}
 }
 
-func (u *upload) attempt(ctx context.Context, gateway string, k clock, out *varvepb.Outcome) (sent, *failure) {
+func (u *upload) attempt(ctx context.Context, gateway route, k clock, out *varvepb.Outcome) (sent, *failure) {
 	w := u.client.watch(ctx, gateway)
 	defer w.stop()
 	body := newUploadBody(w, u.changes, u.known, u.options.Progress, func() *varvepb.CommitOptions {
 		return u.options.encode(u.freshen(w.ctx, k).mint())
 	})
-	req, err := newRequest(w.ctx, http.MethodPost, gateway+u.path(), body)
+	req, err := newRequest(w.ctx, http.MethodPost, gateway.url+u.path(), body)
 	if err != nil {
 		return sent{}, localFailure(err)
 	}
 	// The gateway can then refuse, or be found dead, before a source is touched.
 	req.Header.Set("Expect", "100-continue")
+	if u.arrived != nil {
+		req = u.askForArrival(req)
+	}
 
 	var f *failure
 	if response, err := u.client.transport.RoundTrip(req); err != nil {
@@ -102,7 +110,7 @@ func (u *upload) attempt(ctx context.Context, gateway string, k clock, out *varv
 	case s.sourceErr != nil && ctx.Err() == nil:
 		return s, localFailure(s.sourceErr)
 	case f == nil:
-		f = noAnswer(gateway, invalid("it claimed success before it had the whole request"))
+		f = noAnswer(gateway.url, invalid("it claimed success before it had the whole request"))
 	}
 	// Without its commit part, a body publishes nothing.
 	f.doubt = false
@@ -112,10 +120,25 @@ func (u *upload) attempt(ctx context.Context, gateway string, k clock, out *varv
 	return s, f
 }
 
+func (u *upload) askForArrival(req *http.Request) *http.Request {
+	req.Header.Set("Prefer", varvepb.PreferProcessing)
+	return req.WithContext(httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{
+		Got1xxResponse: func(status int, _ textproto.MIMEHeader) error {
+			if status == http.StatusProcessing {
+				u.arrived()
+			}
+			return nil
+		},
+	}))
+}
+
 func (u *upload) path() string {
 	query := url.Values{}
 	if u.options.Protection != "" {
 		query.Set("protection", u.options.Protection)
+	}
+	if u.arrived != nil {
+		query.Set("hold", "true")
 	}
 	if u.fileBytes >= 0 {
 		query.Set("bytes", strconv.FormatInt(u.fileBytes-u.known.bytes(), 10))

@@ -6,19 +6,12 @@ import (
 	"encoding/hex"
 	"io"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-const (
-	// maxBlockBytes is the format's limit, and so the most that a VerifiedReader holds.
-	maxBlockBytes = 64 << 20
-	// A download is cut at block boundaries into spans of at least spanBytes, and fetches parallelSpans at once.
-	spanBytes     = 32 << 20
-	parallelSpans = 4
-)
+// maxBlockBytes is the format's limit, and so the most that a VerifiedReader holds.
+const maxBlockBytes = 64 << 20
 
 // VerifiedReader streams a file, and hands over no byte before the client itself has checked the SHA-256 of
 // its block. It holds one block in memory.
@@ -97,69 +90,27 @@ func (v *VerifiedReader) readBlock() error {
 // Close releases the connection.
 func (v *VerifiedReader) Close() error { return v.reader.Close() }
 
-// Download writes a whole file to w, several blocks at once and in little memory, and succeeds only if the
-// client itself found each block's SHA-256 right. After a failure w may hold anything, and must be thrown away.
-func (c *Client) Download(ctx context.Context, file Address, w io.WriterAt) (Stat, error) {
-	stat, err := c.statBlocks(ctx, file)
-	if err != nil {
-		return Stat{}, err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelSpans)
-	var first int
-	var span ReadOptions
-	for i, b := range stat.Blocks {
-		if span.Length += b.Size; span.Length < spanBytes && i < len(stat.Blocks)-1 {
-			continue
-		}
-		blocks, options := stat.Blocks[first:i+1], span
-		group.Go(func() error { return c.downloadSpan(ctx, file, &stat, blocks, options, w) })
-		first, span = i+1, ReadOptions{Offset: span.Offset + span.Length}
-	}
-	if err := group.Wait(); err != nil {
-		return Stat{}, errs.From(err, Invalid)
-	}
-	return stat, nil
-}
-
-func (c *Client) downloadSpan(ctx context.Context, file Address, stat *Stat, blocks []Block, span ReadOptions, w io.WriterAt) error {
-	r, err := c.openSame(ctx, file, stat, span)
-	if err != nil {
-		return err
-	}
-	defer r.Close()
-	hash := sha256.New()
-	to := io.MultiWriter(hash, io.NewOffsetWriter(w, span.Offset))
-	buffer := make([]byte, min(span.Length, chunkBytes))
-	for _, b := range blocks {
-		hash.Reset()
-		if _, err := io.CopyBuffer(to, io.LimitReader(r, b.Size), buffer); err != nil {
-			return err
-		}
-		if hex.EncodeToString(hash.Sum(nil)) != b.SHA256 {
-			return mismatch(file.Pin(stat.At), stat, b)
-		}
-	}
-	return nil
-}
-
 // statBlocks is Stat, with a check that the blocks make up the file.
 func (c *Client) statBlocks(ctx context.Context, file Address) (Stat, error) {
 	stat, err := c.Stat(ctx, file)
 	if err != nil {
 		return Stat{}, err
 	}
+	return stat, checkBlocks(file, &stat)
+}
+
+func checkBlocks(file Address, stat *Stat) error {
 	var total int64
 	for _, b := range stat.Blocks {
 		if b.Size <= 0 || b.Size > maxBlockBytes {
-			return Stat{}, errs.New(Damaged, "%s has an impossible block of %d bytes", file, b.Size)
+			return errs.New(Damaged, "%s has an impossible block of %d bytes", file, b.Size)
 		}
 		total += b.Size
 	}
 	if total != stat.Size {
-		return Stat{}, errs.New(Damaged, "%s has %d bytes, but its blocks hold %d", file, stat.Size, total)
+		return errs.New(Damaged, "%s has %d bytes, but its blocks hold %d", file, stat.Size, total)
 	}
-	return stat, nil
+	return nil
 }
 
 func mismatch(file Address, stat *Stat, b Block) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,12 +13,15 @@ import (
 // gateway should be left soon, but leaving one that is about to refuse turns "unavailable" into "unknown".
 // So after a short wait it asks, on another connection, whether the gateway is alive at all.
 type watchdog struct {
+	route
 	// ctx is the attempt's own context.
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	transport http.RoundTripper
-	gateway   string
 	timer     *time.Timer
+	// unsent says that the request has had no connection, and processing that the gateway has said it is at work on it.
+	unsent, processing atomic.Bool
+	asksProcessing     bool
 
 	mu              sync.Mutex
 	silence, answer time.Duration
@@ -26,8 +30,8 @@ type watchdog struct {
 }
 
 // watch starts the wait for a gateway. The caller must call stop.
-func (c *Client) watch(ctx context.Context, gateway string) *watchdog {
-	w := &watchdog{transport: c.transport, gateway: gateway, silence: c.config.SilenceTimeout, answer: c.config.AnswerTimeout}
+func (c *Client) watch(ctx context.Context, gateway route) *watchdog {
+	w := &watchdog{transport: c.transport, route: gateway, silence: c.config.SilenceTimeout, answer: c.config.AnswerTimeout}
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -74,7 +78,7 @@ func (w *watchdog) check() {
 	if since.IsZero() {
 		return
 	}
-	alive := probe(w.ctx, w.transport, w.gateway, timeout)
+	alive := probe(w.ctx, w.transport, w.url, timeout)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -110,5 +114,5 @@ func (w *watchdog) lost(err error) *failure {
 	if cause := context.Cause(w.ctx); cause != nil {
 		err = cause
 	}
-	return noAnswer(w.gateway, err)
+	return noAnswer(w.url, err)
 }

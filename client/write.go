@@ -2,9 +2,10 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -27,13 +28,16 @@ type write struct {
 	namespace string
 	// advice says how to go on safely if the doubt cannot be ended.
 	advice string
+	// brief says that its answer should take no time to speak of.
+	brief bool
 	// send makes one attempt.
-	send func(gateway string, id *varvepb.RequestId, out *varvepb.Outcome) *failure
+	send func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure
 }
 
 // run sends the write until it has an answer. It takes a new ID only when the old one can never be applied.
 func (w *write) run(ctx context.Context) (Outcome, error) {
 	r := w.client.near(w.namespace)
+	r.brief = w.brief
 	for {
 		k, err := w.client.clock(ctx, w.namespace)
 		if err != nil {
@@ -59,7 +63,7 @@ func (w *write) run(ctx context.Context) (Outcome, error) {
 // resend repeats the request under one ID.
 func (w *write) resend(ctx context.Context, r *retrier, id *varvepb.RequestId, out *varvepb.Outcome) (last *failure, doubt bool) {
 	for {
-		f := w.send(r.next(), id, out)
+		f := r.try(func(gateway route) *failure { return w.send(gateway, id, out) })
 		r.record(ctx, f)
 		if f == nil {
 			return nil, false
@@ -88,14 +92,16 @@ func (c *Client) settle(ctx context.Context, r *retrier, namespace string, id *v
 	cause *failure, advice string,
 ) *failure {
 	in := &varvepb.SettleRequest{Namespace: namespace, RequestId: id}
-	f, _ := r.run(ctx, func(gateway string) *failure { return c.call(ctx, gateway, "Settle", in, out) })
+	f, _ := r.run(ctx, func(gateway route) *failure { return c.call(ctx, gateway, "Settle", in, out) })
 	if f == nil || f.err.Settled {
 		return f
 	}
 	if f.err.StaleRequest {
 		c.clocks.forget(namespace)
 	}
-	return &failure{err: unknown(cause.err, advice), doubt: true}
+	doubt := unknown(cause.err, advice)
+	doubt.RequestId = hex.EncodeToString(id.GetNonce())
+	return &failure{err: doubt, doubt: true}
 }
 
 // mayStartOver reports whether f says that the ID is spent, while the request itself may yet succeed.
@@ -124,7 +130,7 @@ func (c *Client) applied(namespace string, id *varvepb.RequestId, out *varvepb.O
 
 // change calls a method that is safe to repeat, but that has no request ID to settle.
 func (c *Client) change(ctx context.Context, method string, in request, out reply, advice string) error {
-	f, doubt := c.anywhere().run(ctx, func(gateway string) *failure { return c.call(ctx, gateway, method, in, out) })
+	f, doubt := c.anywhere().run(ctx, func(gateway route) *failure { return c.call(ctx, gateway, method, in, out) })
 	switch {
 	case f == nil:
 		return nil

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -124,7 +126,7 @@ func TestAStalledRequestIsSentAgainThroughAnotherGateway(t *testing.T) {
 func TestAPausedGatewayIsLeftLongBeforeASlowOneAndThenAvoided(t *testing.T) {
 	s := newScript(t, map[string][]step{"publish": {take(outcome(7))}})
 	c := s.client(Config{Endpoints: []string{pausedEndpoint(t)}, SilenceTimeout: 400 * time.Millisecond, AnswerTimeout: time.Hour})
-	r := c.near("tiles")
+	r := c.anywhere()
 	for c.gateways.pick(r.key, nil) != 0 {
 		r.key++
 	}
@@ -172,4 +174,32 @@ func TestAnIDThatStaysAheadOfTheNamespaceIsNotTheCallersFault(t *testing.T) {
 	s := newScript(t, map[string][]step{"publish": {ahead}})
 	_, err := publishSmallFile(t.Context(), s.client(Config{RetryBudget: time.Millisecond}))
 	wantCode(t, err, Unavailable)
+}
+
+// heedless is a transport that takes a request in, to deliver it later, even if the request's context has ended.
+type heedless struct{ taken int }
+
+func (h *heedless) RoundTrip(*http.Request) (*http.Response, error) {
+	h.taken++
+	return nil, errors.New("the request is held up")
+}
+
+func TestAnAttemptWhoseTimeIsUpIsEitherNotHandedOverOrInDoubt(t *testing.T) {
+	transport := &heedless{}
+	c := newClient(t, Config{Endpoints: []string{"a:1"}, Transport: transport})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if f := c.post(ctx, route{"http://a:1", c.anywhere()}, "/v1/Commit", []byte("commit"), &varvepb.Outcome{}); transport.taken > 0 && !f.doubt {
+		t.Errorf("the transport has the request, and the client is sure that it was not sent: %v", f.err)
+	}
+}
+
+func TestOverloadIsWaitedOutAtTheGatewayThatToldOfIt(t *testing.T) {
+	busy := take(fail(&Error{Code: Overloaded, RetryAfterMs: 1}))
+	s, told := newScript(t, map[string][]step{"publish": {busy, busy, busy, take(outcome(7))}}), 0
+	_, err := publishSmallFile(t.Context(), s.client(Config{OnRefusal: func(time.Duration) { told++ }}))
+	wantCode(t, err, "")
+	if hosts := slices.Compact(s.hosts[len(s.hosts)-4:]); len(hosts) != 1 || told != 3 {
+		t.Fatalf("it went to %v, and told of %d refusals", hosts, told)
+	}
 }

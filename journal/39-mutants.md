@@ -46,6 +46,9 @@ Six of the twelve survived the first ten seeds. Two of those were only rare. For
 
 Also, a run that did not heal was never read back: the time that was left for it went on one more wait. It then showed a `durable` breach whatever had been lost.
 
+Two came with batches (journal 60). `batch-ignores-the-gate` lets a batch's packs in although the gate refused them, and was caught by 2 of the first 24 seeds (`true-errors`).
+`batch-answers-the-neighbour` gives each member the next one's result, and showed in the first two (`applied-once`, `linearizable-by-search`).
+
 ## What the mutants are not
 
 - In `swap-without-comparing`, dropping only the comparison of packs gives no wrong answer, as far as we can see on paper: the new pack is verified, passes the gate, and must be

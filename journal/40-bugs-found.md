@@ -36,13 +36,16 @@ the worker only when it fell back to single reads. In six more set-ups with both
 
 **Seven checks had been loosened too far** while false alarms were cured, such as by excusing any node that ended with an injected disk error. A review found those too, and they are strict again. A second found two more: a starved run could go on until it passed, and the operator gave `--force` too readily.
 
+**Simulation seed 144, at 4fa5795, passed 2 GiB of heap**, and we suspected the memtables, but it was a busy loop: a store that had begun to close no longer paused between tries of a compaction that could not read,
+and made over 15,000 of them while the simulated clock, and with it the garbage collector, stood still. The pause now lasts until the index itself is closed, and the seed needs 611 MiB.
+
 ## Open
 
 - **`test/promises`, seed 90217, failed `protected` 36 times** at 0cfb10b: after two wipes, `stat` named one node twice in a stripe. Every file read back. `Spares` takes the place of a replaced disk as empty, so that
-  node's new disk may take another of the pack's shards while its old one is still named. That fits all 36, and would cost no protection; but `stat` shows no incarnation, so the record cannot prove it. Not fixed.
-- **Of simulation seeds 100001 to 104000, at 8139205, two failed.** 103851 shows a node twice in a stripe, as above, and replays. In 101854 a group waited for `node rm` until the run gave up, so it could not be read back. Neither is analysed.
+  node's new disk may take another of the pack's shards while its old one is still named. That fits all 36, and would cost no protection; but `stat` shows no incarnation, so the record cannot prove it. Since fixed: see [entry 47](47-a-node-named-twice.md).
+- **Of simulation seeds 100001 to 104000, at 8139205, two failed.** 103851 shows a node twice in a stripe, as above, and replays. In 101854 a group waited for `node rm` until the run gave up, so it could not be read back. [Entry 42](42-every-start-is-a-recovery.md) settles 101854.
 - **Simulation seed 105 failed `needs-majority`** (at 0cfb10b too). The nodes' logs show a true majority: a learner got the vote 4 ms before a voter lost power, while the listing of replicas
-  did not show it yet. Two readings of the record find the checker wrong (`seatsAround`). It is not changed yet: to excuse every outage while a newcomer is seated would be weaker.
+  did not show it yet. Two readings of the record find the checker wrong (`seatsAround`). It is not changed yet: to excuse every outage while a newcomer is seated would be weaker. [Entry 42](42-every-start-is-a-recovery.md) settles it.
 - A wait for the shared log, as for reclaiming or a snapshot, can now be overtaken by other groups' later appends for as long as the largest backlog lasts.
 - The fault runs can still hide starvation, or a needless refusal: any wait under rule 8 lets a starved run go on, whichever group waited; a run near its floors goes on with no wait; and `--force` does not check that
   the namespaces which cannot count are those that wait.

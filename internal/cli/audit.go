@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/client"
 )
@@ -22,7 +24,84 @@ func (a *app) auditCommand() *cobra.Command {
 		}))
 	command.Long = `Recount a namespace's references, and compare its rows with the disks in both directions. It changes nothing,
 and may take minutes. Garbage that is not yet collected is reported, and is no fault. Faults make it exit 8.`
+	var all bool
+	jobs := uint32(defaultAuditJobs)
+	command.Use = "audit NS | --all"
+	command.Flags().BoolVar(&all, "all", false, "audit every namespace")
+	command.Flags().Var(valueFlag("N", &jobs, positive[uint32](parseNumber)), "jobs", "with --all, how many at a time (default 8)")
+	one := command.RunE
+	command.Args = func(command *cobra.Command, args []string) error {
+		if all {
+			return cobra.ExactArgs(0)(command, args)
+		}
+		return cobra.ExactArgs(1)(command, args)
+	}
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if !all {
+			return one(command, args)
+		}
+		return a.act(command.Context(), nil, func(ctx context.Context, c *client.Client, _ []string) error { return a.auditAll(ctx, c, int(jobs)) })
+	}
 	return command
+}
+
+const defaultAuditJobs = 8
+
+// namedAudit is one namespace's part of an audit of all. One that could not be made is not clean.
+type namedAudit struct {
+	Namespace string `json:"namespace"`
+	client.Audit
+	Error string `json:"error,omitempty"`
+}
+
+func (a *app) auditAll(ctx context.Context, c *client.Client, jobs int) error {
+	namespaces, err := c.ListNamespaces(ctx)
+	if err != nil {
+		return err
+	}
+	audits := make([]namedAudit, len(namespaces))
+	var work errgroup.Group
+	work.SetLimit(jobs)
+	for i, ns := range namespaces {
+		work.Go(func() error {
+			audit, err := c.Audit(ctx, ns.Name)
+			// A leader runs few audits at once, and those ahead may well be this command's own.
+			for tries := 1; client.Code(err) == client.Overloaded && tries < len(namespaces); tries++ {
+				audit, err = c.Audit(ctx, ns.Name)
+			}
+			if audits[i] = (namedAudit{Namespace: ns.Name, Audit: audit}); err != nil {
+				audits[i].Error = err.Error()
+			}
+			return err
+		})
+	}
+	if err := work.Wait(); err != nil {
+		a.status = exitStatus(client.Code(err))
+	}
+	if slices.ContainsFunc(audits, func(n namedAudit) bool { return n.Error == "" && !n.Clean }) {
+		a.status = exitStatus(client.Damaged)
+	}
+	return a.print(audits, func(p page) { describeAudits(p, audits) })
+}
+
+func describeAudits(p page, audits []namedAudit) {
+	var clean, blocks, shards, missing uint64
+	for _, n := range audits {
+		blocks, shards, missing = blocks+n.Blocks, shards+n.Shards, missing+n.MissingShards
+		switch {
+		case n.Error != "":
+			p.line("%s\tnot audited: %s", n.Namespace, printable(n.Error))
+		case n.Clean:
+			clean++
+		default:
+			p.line("%s\tNOT clean: %s", n.Namespace, count(n.FaultCount, "fault"))
+		}
+		for _, fault := range n.Faults {
+			p.line("  fault\t%s", printable(fault))
+		}
+	}
+	p.line("clean\t%d of %s", clean, count(uint64(len(audits)), "namespace"))
+	p.line("counted\t%s, %s, %d missing", count(blocks, "block"), count(shards, "shard"), missing)
 }
 
 func describeAudit(p page, audit client.Audit) {

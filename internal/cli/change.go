@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 func (a *app) rmCommand() *cobra.Command {
@@ -26,7 +27,7 @@ func (a *app) rmCommand() *cobra.Command {
 			} else if err := checkFile(target); err != nil {
 				return err
 			}
-			return a.commit(ctx, c, target, batch{changes: []client.Change{change}}, &f)
+			return suggestRecursive(ctx, c, target, a.commit(ctx, c, target, batch{changes: []client.Change{change}}, &f))
 		}))
 }
 
@@ -38,14 +39,14 @@ func (a *app) mvCommand() *cobra.Command {
 			switch {
 			case err != nil:
 				return err
-			case from.Ref != "" && !from.InTransaction():
+			case from.Ref != "" && !names.MayTakeWrites(from.Ref):
 				return invalid("%s cannot be moved: versions and snapshots never change; use cp", from)
 			case from.Namespace != to.Namespace:
 				return invalid("a move between namespaces cannot be atomic: use cp, then rm")
 			case from.Ref != to.Ref:
-				return invalid("a move cannot enter or leave a transaction: give both addresses the same @REF")
+				return invalid("a move cannot leave a snapshot, nor enter or leave a branch or a transaction: give both addresses the same @REF, or use cp")
 			}
-			return a.commit(ctx, c, to, f.single(client.Move(from.Path, to.Path)), &f)
+			return suggestRecursive(ctx, c, from, a.commit(ctx, c, to, f.single(client.Move(from.Path, to.Path)), &f))
 		}))
 }
 
@@ -57,30 +58,34 @@ func (a *app) cpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.copy(ctx, c, from, to, &f)
+			return suggestRecursive(ctx, c, from, a.copy(ctx, c, from, to, &f))
 		})
 	command.Long = `Copy a file, or with -r the contents of a folder, in one commit. FROM may be at any version or snapshot.
-Within a namespace no bytes move. Between two, or out of a transaction, they are read, verified and published anew.`
+Within a namespace no bytes move. Between two, or out of a branch or a transaction, they are read, verified and published anew.`
 	f.addUploading(f.addTo(command))
 	return command
 }
 
 func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Address, f *commitFlags) error {
-	if from.Namespace != to.Namespace || from.InTransaction() && from.Ref != to.Ref {
+	changing, err := c.MayChange(ctx, from)
+	if err != nil {
+		return err
+	}
+	if from.Namespace != to.Namespace || changing && from.Ref != to.Ref {
 		from, release := hold(ctx, c, from)
 		defer release()
-		b, err := copyAcross(ctx, c, from, to)
+		b, err := copyAcross(ctx, c, from, to, changing)
 		if err != nil {
 			return err
 		}
 		// A transaction's file may change between two readings, whose blocks must not be mixed.
-		f.sendAll = f.sendAll || from.InTransaction()
+		f.sendAll = f.sendAll || changing
 		return a.commit(ctx, c, to, b, f)
 	}
 	if f.options.Protection != "" {
 		return invalid("--protection cannot apply to a copy within a namespace, which shares the blocks that are there")
 	}
-	if from.Ref == "" && to.InTransaction() {
+	if from.Ref == "" && to.Ref != "" {
 		// Left without a ref, the source would be read as the transaction sees it.
 		held, release := hold(ctx, c, from)
 		defer release()
@@ -119,7 +124,7 @@ func parsePair(args []string, recursive bool) (from, to client.Address, err erro
 }
 
 // copyAcross returns puts whose bytes come from one version of another namespace, or from a transaction, when their turn comes.
-func copyAcross(ctx context.Context, c *client.Client, from, to client.Address) (batch, error) {
+func copyAcross(ctx context.Context, c *client.Client, from, to client.Address, changing bool) (batch, error) {
 	var b batch
 	var mu sync.Mutex
 	// A listing lacks the metadata, so each file takes a Stat.
@@ -129,7 +134,7 @@ func copyAcross(ctx context.Context, c *client.Client, from, to client.Address) 
 			return err
 		}
 		source := client.Opener(stat.Size, func() (io.ReadCloser, error) { return c.OpenVerified(ctx, file.Pin(stat.At)) })
-		if !file.InTransaction() {
+		if !changing {
 			source = source.WithBlocks(stat.Blocks)
 		}
 		put := client.Put(to.Path+strings.TrimPrefix(file.Path, from.Path), source)

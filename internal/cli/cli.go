@@ -4,7 +4,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -16,7 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/build"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/cli/dev"
 )
 
 // app is one run of the command line.
@@ -24,18 +25,26 @@ type app struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 
-	json       bool
+	json, yes  bool
 	timeout    time.Duration
 	retryFor   time.Duration
 	configFile string
 	endpoints  []string
+	// asNode, if set, makes the client's config: it is for the one command that needs the token, and no key.
+	asNode func() (client.Config, error)
 
 	// started is set once the arguments have been accepted, so that any error before it is bad usage.
 	started bool
 	// writes is set if the command would change the cluster, so that its errors say whether it did.
 	writes bool
+	// interrupted is set if a signal has ended the command, for which the cluster is not to blame.
+	interrupted bool
+	// onContest is the advice for a commit that has lost on some paths.
+	onContest string
 	// rawOutput is set once a file's bytes are on standard output, where an error must then not follow.
 	rawOutput bool
+	// ownAdvice replaces the usual advice on damage, for a command that asks no cluster.
+	ownAdvice string
 	// status is the exit status of a command whose result, though no error, is bad news.
 	status int
 }
@@ -56,6 +65,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		a.json = a.json || slices.Contains(args, "--json")
 		err = invalid("%s; see `%s --help`", messageOf(err), command.CommandPath())
 	}
+	a.interrupted = ctx.Err() != nil
 	return a.report(err)
 }
 
@@ -64,6 +74,7 @@ func (a *app) rootCommand() *cobra.Command {
 		Use:           "varve",
 		Short:         "A replicated object store in which every namespace is a versioned, transactional tree",
 		Long:          "Varve is a replicated object store in which every namespace is a versioned, transactional tree.\n\n" + addressHelp,
+		Version:       build.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -71,20 +82,24 @@ func (a *app) rootCommand() *cobra.Command {
 	flags.BoolVar(&a.json, "json", false, "print the result, or the error, as JSON")
 	flags.DurationVar(&a.timeout, "timeout", 0, "give up after this long in all (default: no limit)")
 	flags.DurationVar(&a.retryFor, "retry-for", 15*time.Second, "keep retrying for this long while nothing makes progress")
-	flags.StringVar(&a.configFile, "config", "", "`FILE` that lists the cluster's endpoints (default: $VARVE_CONFIG, or a default place)")
-	flags.StringSliceVar(&a.endpoints, "endpoint", nil, "`URL` of a gateway, instead of a config; may be repeated")
+	flags.StringVar(&a.configFile, "config", "", "`FILE` with the cluster's endpoints and your key (default: $VARVE_CONFIG, or a default place); for serve, with the node's settings")
+	flags.StringSliceVar(&a.endpoints, "endpoint", nil, "`URL` of a gateway, instead of the config's; may be repeated")
 
-	addGroup(root, "Files:", a.putCommand(), a.syncCommand(), a.getCommand(), a.catCommand(), a.lsCommand(), a.statCommand(),
+	addGroup(root, "Files:", a.putCommand(), a.syncCommand(), a.getCommand(), a.catCommand(), a.lsCommand(), a.statCommand(), a.duCommand(),
 		a.rmCommand(), a.cpCommand(), a.mvCommand(), a.verifyCommand())
-	addGroup(root, "Versions:", a.logCommand(), a.diffCommand(), a.rollbackCommand(), a.txnCommand(), a.snapshotCommand())
+	addGroup(root, "Versions:", a.logCommand(), a.diffCommand(), a.rollbackCommand(), a.revertCommand(), a.txnCommand(), a.branchCommand(), a.snapshotCommand())
 	addGroup(root, "Namespaces:", a.nsCommand(), a.auditCommand(), a.lostCommand())
-	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand())
+	addGroup(root, "Access:", a.keyCommand(), a.tokenCommand(), a.configCommand())
+	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand(), a.versionCommand())
+	a.addCompletions(root)
 	return root
 }
 
 const addressHelp = `Addresses:
   varve://tiles/a/b.tif                the newest version
   varve://tiles@v42/a/b.tif            version 42
+  varve://tiles@~1/a/b.tif             one version before the newest
+  varve://tiles@2027-06-01/a/b.tif     as it was at the end of that day, in UTC
   varve://tiles@paper-2027/a/b.tif     a named snapshot
   varve://tiles@txn-8f3ak2q7/a/b.tif   inside an open transaction`
 
@@ -134,6 +149,9 @@ func (a *app) act(ctx context.Context, args []string, run action) error {
 		ctx, cancel = context.WithTimeoutCause(ctx, a.timeout, errors.New("the --timeout has passed"))
 		defer cancel()
 	}
+	if a.asNode == nil && len(a.endpoints) == 0 && a.findConfigFile() == "" {
+		dev.Await(ctx, defaultDevDir())
+	}
 	c, err := a.connect(a.retryFor)
 	if err != nil {
 		return err
@@ -143,31 +161,12 @@ func (a *app) act(ctx context.Context, args []string, run action) error {
 }
 
 func (a *app) connect(retryFor time.Duration) (*client.Client, error) {
-	config, err := a.findConfig()
+	config, err := a.clientConfig()
 	if err != nil {
 		return nil, err
 	}
 	config.RetryBudget = max(retryFor, time.Nanosecond) // To the client, 0 means its default.
 	return client.New(config)
-}
-
-func (a *app) findConfig() (client.Config, error) {
-	if len(a.endpoints) > 0 {
-		return client.Config{Endpoints: a.endpoints}, nil
-	}
-	if file := cmp.Or(a.configFile, os.Getenv("VARVE_CONFIG")); file != "" {
-		return client.LoadConfig(file)
-	}
-	var places []string
-	if dir, err := os.UserConfigDir(); err == nil {
-		places = append(places, filepath.Join(dir, "varve", "config.json"))
-	}
-	for _, file := range append(places, filepath.Join(defaultDevDir(), "cluster.json")) {
-		if _, err := os.Stat(file); err == nil {
-			return client.LoadConfig(file)
-		}
-	}
-	return client.Config{}, invalid("no cluster is known: give --config FILE or --endpoint URL, set VARVE_CONFIG, or start one with `varve dev`")
 }
 
 // defaultDevDir does not depend on the working directory, so that commands run anywhere find `varve dev`.

@@ -1,13 +1,14 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"strings"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/build"
+	"github.com/tidewater-imaging/varve/internal/node"
 )
 
 func (a *app) initCommand() *cobra.Command {
@@ -20,38 +21,28 @@ func (a *app) initCommand() *cobra.Command {
 			}
 			return a.print(map[string]string{"cluster_id": id}, func(p page) {
 				p.line("founded the cluster %s; other nodes join it with `varve serve --join %s`", id, args[0])
+				p.line("with the token, `varve config --endpoint %s` gives you its first admin key", args[0])
 			})
 		})
 	command.Flags().BoolVar(&options.Force, "force", false, "found it even though some of the node's --join addresses do not answer")
-	command.PreRun = func(_ *cobra.Command, args []string) { a.writes, a.endpoints = true, args }
+	tokenFile := addTokenFlag(command)
+	command.PreRun = func(_ *cobra.Command, args []string) {
+		a.writes, a.asNode = true, func() (client.Config, error) { return configAsNode(args[0], *tokenFile) }
+	}
 	return command
 }
 
-func (a *app) statusCommand() *cobra.Command {
-	return a.reading("status", "Show the cluster's health; exits 0 whenever it could ask", 0,
-		func(ctx context.Context, c *client.Client, _ []string) error {
-			status, err := c.Status(ctx)
-			if err != nil {
-				return err
+func (a *app) versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Print this program's build, and the formats of data that it opens", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			a.started = true
+			about := map[string]string{
+				"version": build.Version(), "formats": node.Formats(), "go": runtime.Version(), "platform": runtime.GOOS + "/" + runtime.GOARCH,
 			}
-			return a.print(status, func(p page) { describeStatus(p, status) })
-		})
-}
-
-func describeStatus(p page, s client.Status) {
-	var freeBytes uint64
-	for _, node := range s.Nodes {
-		if node.Up {
-			freeBytes += node.FreeBytes
-		}
+			return a.print(about, func(p page) {
+				p.line("varve %s, data format %s (%s, %s)", about["version"], about["formats"], about["go"], about["platform"])
+			})
+		},
 	}
-	p.line("health\t%s", s.Health)
-	for _, problem := range s.Problems {
-		p.line("  %s\t%s: %s", problem.Severity, problem.Code, problem.Message)
-	}
-	p.line("cluster\t%s", s.ClusterID)
-	p.line("nodes\t%d up, %d down, %s free", s.NodesUp, s.NodesDown, formatBytes(freeBytes))
-	p.line("root\t%s (led by %s)", strings.Join(s.RootReplicas, " "), cmp.Or(s.RootLeader, "nobody"))
-	p.line("namespaces\t%d", s.Namespaces)
-	p.line("packs\t%d degraded, %d lost", s.PacksDegraded, s.PacksLost)
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"os/user"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 // commitFlags are what every command that makes a version takes.
@@ -19,6 +21,8 @@ type commitFlags struct {
 	ifAbsent  bool
 	ifVersion *uint64
 	sendAll   bool
+	// resumable is for files of this machine, which can be read from any place.
+	resumable bool
 }
 
 // addTo adds the flags of a command that names the paths to change.
@@ -97,16 +101,26 @@ func (a *app) publish(ctx context.Context, c *client.Client, to client.Address, 
 	bar.total.Store(b.bytes)
 	options := f.options
 	options.Progress, options.Author, options.SkipKnown = bar.done.Store, authorOr(options.Author), !f.sendAll
-	if to.InTransaction() {
+	if f.resumable {
+		options.ResumeAs = uploadName(options.Author, to)
+	}
+	if to.Ref != "" {
 		return c.Transaction(to.Namespace, to.Ref).Publish(ctx, b.changes, options)
 	}
 	return c.Publish(ctx, to.Namespace, b.changes, options)
 }
 
+// uploadName is the same for a repeat, and tells a reader of `varve txn ls` whose upload it is.
+func uploadName(author string, to client.Address) string {
+	return fmt.Sprintf("%.40s (upload %08x)", author, crc32.ChecksumIEEE([]byte(to.Path)))
+}
+
 // printOutcome prints value as JSON, or else the outcome followed by `what`.
 func (a *app) printOutcome(value any, namespace string, outcome client.Outcome, what string) error {
 	where := fmt.Sprintf("version %d of %s", outcome.Version, namespace)
-	if outcome.Transaction != "" {
+	if names.IsName(outcome.Transaction) {
+		where = fmt.Sprintf("written to the branch %s of %s", outcome.Transaction, namespace)
+	} else if outcome.Transaction != "" {
 		where = fmt.Sprintf("staged in %s of %s", outcome.Transaction, namespace)
 	}
 	err := a.print(value, func(p page) {

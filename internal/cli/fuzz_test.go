@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/cite"
 )
 
 // FuzzArguments wants what a flag accepts to mean what it says, with no overflow, and any path to take one line of a
@@ -53,7 +54,7 @@ func FuzzArguments(f *testing.F) {
 
 		var manifest strings.Builder
 		w := bufio.NewWriter(&manifest)
-		writeManifestLines(w, client.File{Path: "/" + text})
+		cite.WriteLines(w, cite.File{Path: "/" + text})
 		if err := w.Flush(); err != nil {
 			t.Fatal(err)
 		}

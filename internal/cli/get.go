@@ -2,24 +2,27 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 func (a *app) getCommand() *cobra.Command {
 	var recursive bool
+	var chosen selection
+	var manifest string
 	command := a.reading("get [-r] ADDRESS LOCAL", "Download files of one version, checking every hash", 2,
 		func(ctx context.Context, c *client.Client, args []string) error {
 			from, err := client.ParseAddress(args[0])
@@ -28,15 +31,24 @@ func (a *app) getCommand() *cobra.Command {
 			}
 			get := getFile
 			switch {
+			case manifest != "" && (!recursive || from.Path != "" || from.Ref == "" || chosen.checkUnused() != nil):
+				return invalid("--manifest goes with -r and the whole of a snapshot, as in varve://NS@NAME")
+			case !recursive && chosen.checkUnused() != nil:
+				return chosen.checkUnused()
 			case args[1] == "-" && recursive:
 				return invalid("a folder cannot go to standard output")
 			case args[1] == "-":
 				return a.cat(ctx, c, args[0], nil)
 			case recursive:
-				get, err = getFolder, names.CheckFolder(asFolder(from).Path)
+				from = asFolder(from)
+				get, err = chosen.getFolder, names.CheckFolder(from.Path)
 			default:
 				err = checkFile(from)
 			}
+			if err != nil {
+				return err
+			}
+			digest, err := exportManifest(ctx, c, from, manifest)
 			if err != nil {
 				return err
 			}
@@ -46,18 +58,32 @@ func (a *app) getCommand() *cobra.Command {
 			t, err := get(ctx, c, from, args[1], bar)
 			bar.finish()
 			if err != nil {
-				return localError(err)
+				return suggestRecursive(ctx, c, from, localError(err))
 			}
-			return a.print(t, func(p page) { p.line("got %v, verified", t) })
+			return a.print(exported{t, digest}, func(p page) {
+				if p.line("got %v, verified", t); t.Skipped > 0 {
+					p.line("%d of them needed no download", t.Skipped)
+				}
+				if digest != "" {
+					p.line("the manifest's digest is sha256:%s", digest)
+				}
+				for _, own := range slices.Sorted(maps.Keys(t.Renamed)) {
+					p.line("note: %q is also a folder, so it was saved as %q", own, t.Renamed[own])
+				}
+			})
 		})
 	command.Long = `Download a file, or with -r the contents of a folder, all from one version.
-A file gets its name only once all its hashes are checked, so a failure leaves no wrong or partial file.
-With -r, nothing is written outside LOCAL, whatever symbolic links it holds.`
+A file gets its name only once all its hashes are checked, so a failure leaves no wrong file.
+A repeat skips the files that are there, and goes on with those that were cut off.
+Executable bits, times and symbolic links come back. With -r, nothing is written outside LOCAL, whatever any link says.
+If there is both a file a and a file a/b, the first is saved as a~1.`
 	command.Flags().BoolVarP(&recursive, "recursive", "r", false, "download all that is in a folder")
+	command.Flags().StringVar(&manifest, "manifest", "", "also write a snapshot's manifest to `FILE`, with which 'varve verify' checks the copy offline")
+	chosen.addPatterns(command)
 	return command
 }
 
-func getFolder(ctx context.Context, c *client.Client, from client.Address, dir string, bar *progress) (tally, error) {
+func (s *selection) getFolder(ctx context.Context, c *client.Client, from client.Address, dir string, bar *progress) (tally, error) {
 	from = asFolder(from)
 	// The folder is made only when there is something to put in it.
 	var root *os.Root
@@ -68,16 +94,23 @@ func getFolder(ctx context.Context, c *client.Client, from client.Address, dir s
 		return err
 	})
 	var lost casualties
-	t, err := walk(ctx, c, from, bar, func(ctx context.Context, file client.Address) error {
+	var skipped atomic.Int64
+	var mu sync.Mutex
+	renamed := map[string]string{}
+	t, err := walkLaidOut(ctx, c, from, s, bar, func(ctx context.Context, file client.Address, local string) error {
 		if err := openRoot(); err != nil {
 			return err
 		}
-		err := download(ctx, c, file, root, strings.TrimPrefix(file.Path, from.Path), bar)
-		if errs.Is(err, errs.Damaged) {
-			lost.add(file, err) // The other files are worth all the more.
-			return nil
+		if own := strings.TrimPrefix(file.Path, from.Path); own != local {
+			mu.Lock()
+			renamed[own] = local
+			mu.Unlock()
 		}
-		return err
+		d, err := fetcher{client: c, root: root, bar: bar}.download(ctx, file, local)
+		if err == nil && d.Kind == "" {
+			skipped.Add(1)
+		}
+		return lost.absorb(file, err)
 	})
 	if err == nil {
 		err = openRoot()
@@ -85,6 +118,7 @@ func getFolder(ctx context.Context, c *client.Client, from client.Address, dir s
 	if root != nil {
 		_ = root.Close()
 	}
+	t.Renamed, t.Skipped = renamed, int(skipped.Load())
 	return t, lost.err(t, err)
 }
 
@@ -95,16 +129,20 @@ func getFile(ctx context.Context, c *client.Client, from client.Address, local s
 	}
 	from = from.Pin(stat.At)
 	bar.total.Store(stat.Size)
-	t := tally{Version: stat.At, Transaction: transactionOf(from), Files: 1, Bytes: stat.Size}
+	t := tally{Version: stat.At, Transaction: transactionOf(ctx, c, from), Files: 1, Bytes: stat.Size}
 
 	dir, name := local, path.Base(from.Path)
-	switch info, err := os.Stat(local); {
+	// A link that the user named is meant to be followed. But if a link is coming, the one there may be of an earlier get.
+	look, follow := os.Stat, attributesIn(stat.Metadata).kind != kindLink
+	if !follow {
+		look = os.Lstat
+	}
+	switch info, err := look(local); {
 	case err == nil && info.IsDir(), strings.HasSuffix(local, string(filepath.Separator)):
-	case err == nil && !info.Mode().IsRegular():
+	case err == nil && !info.Mode().IsRegular() && info.Mode()&os.ModeSymlink == 0:
 		return t, pour(ctx, c, from, local)
 	default:
-		// A link that the user named is meant to be followed, not replaced.
-		if target, err := filepath.EvalSymlinks(local); err == nil {
+		if target, err := filepath.EvalSymlinks(local); err == nil && follow {
 			local = target
 		}
 		dir, name = filepath.Dir(local), filepath.Base(local)
@@ -117,27 +155,11 @@ func getFile(ctx context.Context, c *client.Client, from client.Address, local s
 		return t, err
 	}
 	defer root.Close()
-	return t, download(ctx, c, from, root, name, bar)
-}
-
-// download gives the file its name only when it is whole and verified.
-func download(ctx context.Context, c *client.Client, file client.Address, root *os.Root, name string, bar *progress) error {
-	if err := root.MkdirAll(path.Dir(name), 0o777); err != nil {
-		return err
+	d, err := fetcher{client: c, root: root, bar: bar}.download(ctx, from, name)
+	if d.Kind == "" {
+		t.Skipped = 1
 	}
-	temporary := path.Join(path.Dir(name), ".varve-"+rand.Text())
-	out, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
-	}
-	_, err = c.Download(ctx, file, countingWriter{out, bar})
-	if err = errors.Join(err, out.Close()); err == nil {
-		err = root.Rename(temporary, name)
-	}
-	if err != nil {
-		_ = root.Remove(temporary)
-	}
-	return err
+	return t, err
 }
 
 // pour writes into a device or a pipe, such as /dev/null, which a rename would destroy.

@@ -133,12 +133,39 @@ func TestAListingOfNothingIsAnEmptyList(t *testing.T) {
 }
 
 func TestAnAuditWithFaultsIsPrintedAndExitsWith8(t *testing.T) {
-	endpoint := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+	endpoint := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", varvepb.ContentType)
 		body, _ := (&varvepb.AuditResponse{Faults: []string{"a shard is missing"}, FaultCount: 1}).MarshalVT()
+		if r.URL.Path == "/v1/ListNamespaces" {
+			body, _ = (&varvepb.ListNamespacesResponse{Namespaces: []*varvepb.Namespace{{Name: "tiles"}}}).MarshalVT()
+		}
 		_, _ = w.Write(body)
 	})
-	if status, output := run(t, "audit", "tiles", "--endpoint", endpoint); status != 8 || !strings.Contains(output, "a shard is missing") {
-		t.Errorf("audit gave exit %d and %q", status, output)
+	for _, which := range []string{"tiles", "--all"} {
+		if status, output := run(t, "audit", which, "--endpoint", endpoint); status != 8 || !strings.Contains(output, "a shard is missing") {
+			t.Errorf("audit %s gave exit %d and %q", which, status, output)
+		}
+	}
+}
+
+// An earlier download may have made a link where this version has a folder.
+func TestNothingIsDownloadedThroughALinkThatStaysInTheFolder(t *testing.T) {
+	endpoint := hostileGateway(t, "latest/deep/a", "other")
+	for _, test := range []struct {
+		command []string
+		status  int
+		want    []string
+	}{
+		{[]string{"get", "-r"}, 2, []string{"june/deep/a=june", "other=right"}},
+		{[]string{"sync"}, 2, []string{"june/deep/a=june", "other=right"}},
+		{[]string{"sync", "--delete", "--dry-run"}, 0, []string{"june/deep/a=june"}},
+		{[]string{"sync", "--delete"}, 0, []string{"latest/deep/a=right", "other=right"}},
+	} {
+		dir := folderOf(t, map[string]string{"june/deep/a": "june"})
+		must(t, os.Symlink("june", filepath.Join(dir, "latest")))
+		status, output := run(t, append(test.command, "varve://tiles", dir, "--endpoint", endpoint)...)
+		if got := contents(t, dir); status != test.status || !slices.Equal(got, test.want) {
+			t.Errorf("%v gave exit %d, and left %q: %s", test.command, status, got, output)
+		}
 	}
 }

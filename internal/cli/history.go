@@ -8,7 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 func (a *app) logCommand() *cobra.Command {
@@ -53,16 +54,20 @@ func describeLog(p page, entries []client.LogEntry) {
 		if e.Expired {
 			message = "(this version has expired)"
 		}
-		p.line("v%d\t%s\t%s\t%s\t%s", e.Version, formatTime(e.Time), cmp.Or(printable(e.Author), "-"), cmp.Or(e.Action, count(e.Changes, "change")), message)
+		p.line("v%d\t%s\t%s\t%s\t%s\t%s", e.Version, formatTime(e.Time), cmp.Or(e.Committer, "-"), cmp.Or(printable(e.Author), "-"),
+			cmp.Or(e.Action, count(e.Changes, "change")), message)
 	}
 }
 
 func (a *app) diffCommand() *cobra.Command {
-	command := a.reading("diff FROM TO", "List the files that differ between two versions of a namespace", 2,
+	command := a.reading("diff FROM [TO]", "List the files that differ between two versions of a namespace", 2,
 		func(ctx context.Context, c *client.Client, args []string) error {
 			from, fromErr := client.ParseAddress(args[0])
-			to, toErr := client.ParseAddress(args[1])
-			if err := cmp.Or(fromErr, toErr); err != nil {
+			to, err := client.ParseAddress(args[len(args)-1])
+			if err = cmp.Or(fromErr, err); err == nil && len(args) == 1 {
+				from, to, err = impliedPair(ctx, c, from)
+			}
+			if err != nil {
 				return err
 			}
 			if from.Namespace != to.Namespace || asFolder(from).Path != asFolder(to).Path {
@@ -75,8 +80,25 @@ func (a *app) diffCommand() *cobra.Command {
 			return a.print(differences, func(p page) { describeDifferences(p, differences) })
 		})
 	command.Long = `List the files that were added, deleted or modified on the way from one version to another. Each address may
-be at a version, a snapshot, the newest version or an open transaction. With a path, both name the same file or folder.`
+be at a version, a snapshot, the newest version, a branch or an open transaction. With a path, both name the same file or folder.
+
+One address is compared with the newest version. Without a ref it shows the last commit, and a branch or a transaction shows its own writes.`
+	command.Args = cobra.RangeArgs(1, 2)
 	return command
+}
+
+// impliedPair returns what a diff of one address compares.
+func impliedPair(ctx context.Context, c *client.Client, one client.Address) (from, to client.Address, err error) {
+	head := client.Address{Namespace: one.Namespace, Path: one.Path}
+	changing, err := c.MayChange(ctx, one)
+	if err != nil || one.Ref != "" && !changing {
+		return one, head, err
+	}
+	page, err := c.List(ctx, one, client.ListOptions{Limit: 1})
+	if changing {
+		return head.Pin(page.At), one, err
+	}
+	return head.Pin(max(page.At, 1) - 1), head.Pin(page.At), err
 }
 
 func readDiff(ctx context.Context, c *client.Client, from, to client.Address) ([]client.Difference, error) {
@@ -127,7 +149,7 @@ func (a *app) rollbackCommand() *cobra.Command {
 			if from.Ref == "" || from.InTransaction() {
 				return invalid("say which version or snapshot to go back to, as in %s%s@v42", client.Scheme, from.Namespace)
 			}
-			if err := checkNoFile(ctx, c, from); err != nil {
+			if err := checkRollback(ctx, c, from); err != nil {
 				return err
 			}
 			from = asFolder(from)
@@ -138,6 +160,20 @@ func (a *app) rollbackCommand() *cobra.Command {
 	command.Long = `Make a new version in which the namespace, or one folder, is just what it was at a version or snapshot.
 No bytes move, and no history is lost: the versions in between stay, so a rollback can itself be rolled back.`
 	return command
+}
+
+// checkRollback keeps a mistyped path from making a version that changes nothing.
+func checkRollback(ctx context.Context, c *client.Client, from client.Address) error {
+	if err := checkNoFile(ctx, c, from); err != nil || from.Path == "" {
+		return err
+	}
+	folder := asFolder(from)
+	for _, at := range []client.Address{folder, {Namespace: from.Namespace, Path: folder.Path}} {
+		for _, err := range c.Files(ctx, at, client.ListOptions{Recursive: true, Limit: 1}) {
+			return err
+		}
+	}
+	return errs.New(errs.NotFound, "there is no folder %q, at %s or now", folder.Path, from.Ref)
 }
 
 // checkNoFile keeps a file from being taken for a folder of its name, whose rollback would do nothing and succeed.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 const (
@@ -22,7 +22,7 @@ func hold(ctx context.Context, c *client.Client, address client.Address) (held c
 	if address.InTransaction() {
 		return address, c.Transaction(address.Namespace, address.Ref).KeepAlive(ctx)
 	}
-	if ref, _ := names.ParseRef(address.Ref); ref.Snapshot != "" {
+	if ref, _ := names.ParseRef(address.Ref); ref.Snapshot != "" && ref.Back == 0 {
 		return address, func() {}
 	}
 	brief, cancel := context.WithTimeout(ctx, holdPatience)

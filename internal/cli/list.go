@@ -61,7 +61,7 @@ func list(ctx context.Context, c *client.Client, address client.Address, recursi
 // formatVersion marks what a transaction has written itself, which has no version yet.
 func formatVersion(version uint64) string {
 	if version == 0 {
-		return "staged"
+		return "pending"
 	}
 	return client.VersionRef(version)
 }

@@ -2,68 +2,93 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
-// localFile is a regular file on this machine, and the path that it is to have in a namespace.
+// localFile is a regular file or a symbolic link on this machine, and the path that it is to have in a namespace.
 type localFile struct {
 	name, path string
 	size       int64
+	attributes
+	// target is a link's content.
+	target string
 }
 
-func newLocalFile(name, path string, size int64) (localFile, error) {
-	if err := names.CheckPath(path); err != nil {
-		return localFile{}, invalid("%q cannot be published: %s", name, messageOf(err))
+// newLocalFile says why a file cannot be stored, if so. If follow is set, a link stands for what it points to.
+func newLocalFile(name, path string, follow bool) (localFile, error) {
+	stat := os.Lstat
+	if follow {
+		stat = os.Stat
 	}
-	return localFile{name, path, size}, nil
+	info, err := stat(name)
+	if err != nil {
+		return localFile{}, err
+	}
+	file := localFile{name: name, path: path, size: info.Size(), attributes: attributesOf(info)}
+	switch {
+	case file.kind == kindLink:
+		file.target, err = os.Readlink(name)
+		file.size = int64(len(file.target))
+	case info.IsDir():
+		err = errors.New("it is a link to a folder, and only links to files can be followed")
+	case !info.Mode().IsRegular():
+		err = errors.New("it is a socket, pipe or device")
+	default:
+		const mayRead = 4
+		err = syscall.Access(name, mayRead)
+	}
+	if err != nil {
+		return file, err
+	}
+	return file, names.CheckPath(path)
 }
 
 func (f localFile) source() client.Source {
+	if f.kind == kindLink {
+		return client.Bytes([]byte(f.target))
+	}
 	name := f.name
 	return client.Opener(f.size, func() (io.ReadCloser, error) { return os.Open(name) })
 }
 
-// walkLocal visits every file under dir, with its path under folder.
-func walkLocal(ctx context.Context, dir, folder string, visit func(localFile)) error {
-	if ctx.Err() != nil {
-		return interrupted(ctx)
-	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		name, path := filepath.Join(dir, entry.Name()), folder+entry.Name()
-		if entry.IsDir() {
-			if err := walkLocal(ctx, name, path+"/", visit); err != nil {
-				return err
-			}
-			continue
-		}
-		file, err := examine(name, path)
-		if err != nil {
+// walkLocal visits the selected files under dir, each with its path under folder. It fails if any cannot be stored, since
+// a dataset with a part left out would pass for the whole, and then names them all.
+func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit func(localFile)) error {
+	var unusable []string
+	// The final separator follows dir itself if it is a link.
+	top := filepath.Clean(dir) + string(filepath.Separator)
+	err := filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
+		within, _ := filepath.Rel(top, name)
+		switch {
+		case ctx.Err() != nil:
+			return interrupted(ctx)
+		case name == top:
 			return err
+		case entry.IsDir() && matchesAny(s.exclude, within):
+			return filepath.SkipDir
+		case err == nil && !entry.IsDir() && s.takes(within) && !isPartial(entry.Name()):
+			var file localFile
+			if file, err = newLocalFile(name, folder+within, s.followLinks); err == nil {
+				visit(file)
+			}
 		}
-		visit(file)
+		if err != nil {
+			unusable = append(unusable, fmt.Sprintf("\n  %q: %s", name, messageOf(err)))
+		}
+		return nil
+	})
+	if err == nil && len(unusable) > 0 {
+		return invalid("%s cannot be published; mend them, or leave them out with --exclude:%s", count(len(unusable), "file"), strings.Join(unusable, ""))
 	}
-	return nil
-}
-
-// examine refuses what cannot be stored, since a dataset with a part left out would pass for the whole.
-func examine(name, path string) (localFile, error) {
-	info, err := os.Stat(name)
-	switch {
-	case err != nil:
-		return localFile{}, invalid("%q cannot be read, or is a link to nothing: %v", name, err)
-	case info.IsDir():
-		return localFile{}, invalid("%q is a link to a folder, and only links to files are followed", name)
-	case !info.Mode().IsRegular():
-		return localFile{}, invalid("%q is a socket, pipe or device, and only files can be published", name)
-	}
-	return newLocalFile(name, path, info.Size())
+	return err
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // A look at a drain makes every namespace scan its packs, so looks are this many times as far apart as one takes.
@@ -109,23 +109,15 @@ func (a *app) removeNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// The notes say it too, so a list that fails is no reason to fail.
-			nodes, _ := c.ListNodes(ctx)
-			stays := slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Name == args[0] })
-			return a.print(map[string]any{"removed": args[0], "stays": stays, "notes": notes}, func(p page) {
-				if stays {
-					p.line("gave up what %s has lost", args[0])
-				} else {
-					p.line("removed %s", args[0])
-				}
+			return a.print(map[string]any{"removed": args[0], "notes": notes}, func(p page) {
+				p.line("removed %s", args[0])
 				for _, note := range notes {
 					p.line("note: %s", note)
 				}
 			})
 		})
 	command.Long = `Say that a node is gone for good. Its disk never serves again, and groups that wait for it go on. Its name can
-join again with an empty directory. A node that is running must be drained first. But if groups wait for replicas that
-it has lost, and it is back on a new or rebuilt disk, only those replicas are given up, and the node stays.`
+join again with an empty directory. A node that is running must be drained first. One that is back on a new disk needs no command.`
 	command.Flags().BoolVar(&options.Force, "force", false, "remove a node that is down even though packs or majorities depend on it")
 	return command
 }

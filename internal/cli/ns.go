@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 func (a *app) nsCommand() *cobra.Command {
@@ -17,7 +19,7 @@ func (a *app) nsCommand() *cobra.Command {
 		a.reading("ls", "List the namespaces", 0, a.listNamespaces),
 		a.reading("show NAME", "Describe a namespace", 1, inNamespace(a.showNamespace)),
 		a.nsSetCommand(),
-		a.writing("rm NAME", "Delete a namespace with all its versions; one with snapshots or transactions is refused", 1, inNamespace(a.removeNamespace)),
+		a.addYes(a.writing("rm NAME", "Delete a namespace with all its versions; one with snapshots or transactions is refused", 1, inNamespace(a.removeNamespace))),
 	)
 }
 
@@ -44,11 +46,17 @@ func addSettingsFlags(command *cobra.Command, s *client.Settings) {
 
 func (a *app) nsCreateCommand() *cobra.Command {
 	var options client.CreateOptions
+	var public bool
 	command := a.writing("create NAME", "Create a namespace", 1,
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
 			ns, err := c.CreateNamespace(ctx, args[0], options)
 			if err != nil {
 				return err
+			}
+			if ns.Public = public; public {
+				if err := c.SetPublic(ctx, ns.Name, true); err != nil {
+					return partly(err, "the namespace was created, but may not be public")
+				}
 			}
 			return a.print(shown(ns), func(p page) {
 				p.line("created %s%s: %s", client.Scheme, ns.Name, formatProtection(ns.Settings))
@@ -59,6 +67,7 @@ func (a *app) nsCreateCommand() *cobra.Command {
 		}))
 	addSettingsFlags(command, &options.Settings)
 	flags := command.Flags()
+	flags.BoolVar(&public, "public", false, publicHelp)
 	flags.Var(valueFlag("N", &options.Replicas, positive[uint32](parseNumber)), "replicas", "replicas of its metadata: 3 (the default) or 5")
 	flags.Var(valueFlag("SIZE", &options.BlockSize, positive[uint32](parseSize)), "block-size", "the largest block (default 64MiB); it cannot be changed later")
 	return command
@@ -66,19 +75,53 @@ func (a *app) nsCreateCommand() *cobra.Command {
 
 func (a *app) nsSetCommand() *cobra.Command {
 	var settings client.Settings
+	var public *bool
 	command := a.writing("set NAME", "Change a namespace's settings", 1,
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
-			if settings == (client.Settings{}) {
+			if settings == (client.Settings{}) && public == nil {
 				return invalid("no setting was given; see `varve ns set --help`")
 			}
-			ns, err := c.UpdateNamespace(ctx, args[0], settings)
+			if err := a.confirmRetention(ctx, c, args[0], settings); err != nil {
+				return err
+			}
+			ns, err := updateNamespace(ctx, c, args[0], settings, public)
 			if err != nil {
 				return err
 			}
 			return a.print(shown(ns), func(p page) { describeNamespace(p, ns) })
 		}))
 	addSettingsFlags(command, &settings)
-	return command
+	command.Flags().VarPF(optionalFlag("BOOL", &public, strconv.ParseBool), "public", "", publicHelp).NoOptDefVal = "true"
+	return a.addYes(command)
+}
+
+const publicHelp = "let anyone read it, history included, without a key; --public=false ends that"
+
+// updateNamespace makes up to two changes: who may read is for the root to say, and the settings for the namespace.
+func updateNamespace(ctx context.Context, c *client.Client, name string, settings client.Settings, public *bool) (client.Namespace, error) {
+	if public == nil {
+		return c.UpdateNamespace(ctx, name, settings)
+	}
+	err := c.SetPublic(ctx, name, *public)
+	if err != nil {
+		return client.Namespace{}, err
+	}
+	var ns client.Namespace
+	if settings == (client.Settings{}) {
+		ns, err = c.GetNamespace(ctx, name)
+	} else {
+		ns, err = c.UpdateNamespace(ctx, name, settings)
+	}
+	if err != nil {
+		return ns, partly(err, "--public was set, and then this failed")
+	}
+	ns.Public = *public
+	return ns, nil
+}
+
+// partly reports the failure of a command's second step, whose own code would say that nothing was applied.
+func partly(err error, what string) error {
+	return errs.New(errs.Unknown, "%s: %s; `varve ns set` is safe to repeat", what, messageOf(err))
 }
 
 func (a *app) listNamespaces(ctx context.Context, c *client.Client, _ []string) error {
@@ -103,6 +146,9 @@ func (a *app) showNamespace(ctx context.Context, c *client.Client, args []string
 }
 
 func (a *app) removeNamespace(ctx context.Context, c *client.Client, args []string) error {
+	if err := a.confirmRemoval(ctx, c, args[0]); err != nil {
+		return err
+	}
 	if err := c.DeleteNamespace(ctx, args[0]); err != nil {
 		return err
 	}
@@ -123,11 +169,17 @@ func describeNamespace(p page, ns client.Namespace) {
 	p.line("replicas\t%s (led by %s)", strings.Join(ns.Replicas, " "), ns.Leader)
 	p.line("protection\t%s", formatProtection(ns.Settings))
 	p.line("block size\t%s", formatBytes(ns.Settings.BlockSize))
+	if ns.Public {
+		p.line("public\tanyone may read it")
+	}
 	p.line("keeps\t%s", formatRetention(ns.Settings))
 	if keys := ns.Settings.KeepKeysFor; keys != nil && *keys > 0 {
 		p.line("keeps keys\tfor %v", *keys)
 	}
 	p.line("retained\tversions %d to %d, %s, %s", ns.Oldest, ns.Head, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
+	if ns.Branches > 0 {
+		p.line("branches\t%d", ns.Branches)
+	}
 	p.line("live\t%s", formatBytes(ns.Bytes))
 	p.line("historical\t%s", formatBytes(ns.HistoricalBytes))
 	p.line("staged\t%s of at most %s", formatBytes(ns.StagedBytes), formatBytes(ns.Settings.MaxStagedBytes))

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 // parsed is a flag whose text goes through a function.
@@ -128,7 +128,7 @@ func metadataFlag(into *map[string]string) parsed {
 // parseTarget reads the address of a write.
 func parseTarget(text string) (client.Address, error) {
 	address, err := client.ParseAddress(text)
-	if err == nil && address.Ref != "" && !address.InTransaction() {
+	if err == nil && address.Ref != "" && !names.MayTakeWrites(address.Ref) {
 		err = invalid("%s cannot be written: versions and snapshots never change; leave out @%s", address, address.Ref)
 	}
 	return address, err

@@ -92,9 +92,15 @@ func TestPutRefusesAWholeFolderForOneThingThatItCannotStore(t *testing.T) {
 		dir := t.TempDir()
 		must(t, os.WriteFile(filepath.Join(dir, "good"), nil, 0o600))
 		must(t, create(filepath.Join(dir, name)))
-		status, output := run(t, "put", "-r", dir, "varve://tiles/", "--json", "--endpoint", untouchable(t))
-		if status != 2 || !strings.Contains(errorIn(t, output).Message, name) {
-			t.Errorf("a %s gave exit %d", name, status)
+		modes := []string{"--follow-links=true", "--follow-links=false"}
+		if _, err := os.Readlink(filepath.Join(dir, name)); err == nil {
+			modes = modes[:1] // A link that is not followed is stored.
+		}
+		for _, mode := range modes {
+			status, output := run(t, "put", "-r", mode, dir, "varve://tiles/", "--json", "--endpoint", untouchable(t))
+			if status != 2 || !strings.Contains(errorIn(t, output).Message, name) {
+				t.Errorf("a %s gave exit %d with %s", name, status, mode)
+			}
 		}
 	}
 }
@@ -106,14 +112,14 @@ func TestTheConfigIsFoundInOrderOfPrecedence(t *testing.T) {
 		t.Setenv(name, "")
 	}
 	a := &app{}
-	if _, err := a.findConfig(); err == nil {
+	if _, err := a.clientConfig(); err == nil {
 		t.Fatal("a config was found where there is none")
 	}
 	wins := func(file string) {
 		t.Helper()
 		must(t, os.MkdirAll(filepath.Dir(file), 0o700))
 		must(t, os.WriteFile(file, []byte(`{"endpoints": ["`+file+`"], "nodes": []}`), 0o600))
-		if config, err := a.findConfig(); err != nil || config.Endpoints[0] != file {
+		if config, err := a.clientConfig(); err != nil || config.Endpoints[0] != file {
 			t.Fatalf("found %v, %v; want %s", config.Endpoints, err, file)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 // shortInputBytes is how much of a pipe is read ahead. Input that ends within it can be sent again after a failure.
@@ -23,6 +23,7 @@ const shortInputBytes = 4 << 20
 // putter gathers the files of one put.
 type putter struct {
 	commitFlags
+	selection
 	batch
 	contentType string
 	metadata    map[string]string
@@ -47,19 +48,22 @@ func (a *app) putCommand() *cobra.Command {
 			return a.commit(ctx, c, to, p.batch, &p.commitFlags)
 		})
 	command.Long = `Publish a file, standard input, or with -r the contents of a folder, as one atomic commit.
-An ADDRESS that ends in "/" takes the file's own name.
+An ADDRESS that ends in "/" takes the file's own name. A large put that is cut off goes on where it stopped, if it is repeated.
 
-With -r, a symbolic link to a file is followed. A link to anything else, a socket, pipe or device, and a
-name that cannot be a path are refused, and then nothing is published. Empty folders are not kept.`
+Executable bits and modification times are kept, and with -r symbolic links too. A socket, pipe or device, a file that cannot be
+read and a name that cannot be a path are all reported, and then nothing is published. Empty folders are not kept.`
+	p.addPatterns(command)
+	p.addFollowing(command)
 	p.addUploading(p.addTo(command))
+	p.resumable = true
 	command.Flags().StringVar(&p.contentType, "content-type", "", "media type of the files (default: guessed from each extension)")
 	command.Flags().Var(metadataFlag(&p.metadata), "meta", "metadata of your own for each file; may be repeated")
 	return command
 }
 
-func (p *putter) add(to string, source client.Source, size int64) {
+func (p *putter) add(to string, source client.Source, size int64, a attributes) {
 	contentType := cmp.Or(p.contentType, guessType(to))
-	p.changes = append(p.changes, client.Put(to, source).WithContentType(contentType).WithMetadata(p.metadata))
+	p.changes = append(p.changes, client.Put(to, source).WithContentType(contentType).WithMetadata(a.with(p.metadata)))
 	p.bytes += size
 }
 
@@ -100,18 +104,22 @@ func (p *putter) addLocal(ctx context.Context, local string, to client.Address) 
 	case info.IsDir() && !p.recursive:
 		return invalid("%s is a folder: use -r to publish what is in it", local)
 	case info.IsDir():
-		if err := walkLocal(ctx, local, asFolder(to).Path, p.addFile); err != nil || len(p.changes) > 0 {
+		if err := p.walkLocal(ctx, local, asFolder(to).Path, p.addFile); err != nil || len(p.changes) > 0 {
 			return err
 		}
-		return invalid("%s holds no files", local)
+		return invalid("%s holds no files to publish", local)
+	}
+	if err := p.checkUnused(); err != nil {
+		return err
 	}
 	to.Path = destination(to.Path, filepath.Base(local))
 	if info.Mode().IsRegular() {
-		file, err := newLocalFile(local, to.Path, info.Size())
-		if err == nil {
-			p.addFile(file)
+		file, err := newLocalFile(local, to.Path, true)
+		if err != nil {
+			return invalid("%q cannot be published: %s", local, messageOf(err))
 		}
-		return err
+		p.addFile(file)
+		return nil
 	}
 	// A pipe that was asked for by name, as a shell's <(…) is. It stays open until the process ends.
 	pipe, err := os.Open(local)
@@ -121,10 +129,10 @@ func (p *putter) addLocal(ctx context.Context, local string, to client.Address) 
 	return p.addStream(ctx, pipe, to.Path)
 }
 
-func (p *putter) addFile(file localFile) { p.add(file.path, file.source(), file.size) }
+func (p *putter) addFile(file localFile) { p.add(file.path, file.source(), file.size, file.attributes) }
 
 func (p *putter) addInput(ctx context.Context, stdin io.Reader, to client.Address) error {
-	if p.recursive || isFolder(to.Path) {
+	if p.recursive || isFolder(to.Path) || p.checkUnused() != nil {
 		return invalid("standard input is one file without a name: give its whole path, and no -r")
 	}
 	return p.addStream(ctx, stdin, to.Path)
@@ -149,9 +157,9 @@ func (p *putter) addStream(ctx context.Context, r io.Reader, to string) error {
 		}
 	}
 	if start.Len() < shortInputBytes {
-		p.add(to, client.Bytes(start.Bytes()), int64(start.Len()))
+		p.add(to, client.Bytes(start.Bytes()), int64(start.Len()), attributes{})
 	} else {
-		p.add(to, client.Stream(-1, io.MultiReader(&start, r)), 0)
+		p.add(to, client.Stream(-1, io.MultiReader(&start, r)), 0, attributes{})
 	}
 	return nil
 }

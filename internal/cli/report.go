@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -8,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // codeFailed marks an error that has no code of its own, such as a node that could not start.
@@ -41,6 +42,7 @@ type errorJSON struct {
 	Paths        []pathJSON `json:"paths,omitempty"`
 	Head         uint64     `json:"head,omitempty"`
 	RetryAfterMs uint32     `json:"retry_after_ms,omitempty"`
+	RequestID    string     `json:"request_id,omitempty"`
 }
 
 type pathJSON struct {
@@ -51,7 +53,13 @@ type pathJSON struct {
 // report prints an error, and returns the exit status that goes with it.
 func (a *app) report(err error) int {
 	e := errs.From(err, codeFailed)
-	out := errorJSON{Code: e.Code, Message: e.Message, Advice: a.advice(e), Head: e.Head, RetryAfterMs: e.RetryAfterMs}
+	out := errorJSON{Code: e.Code, Message: e.Message, Advice: a.advice(e), Head: e.Head, RetryAfterMs: e.RetryAfterMs, RequestID: e.RequestId}
+	switch {
+	case a.interrupted && e.Code == errs.Unknown:
+		out.Message = "interrupted: " + e.Message
+	case a.interrupted && (e.Code == errs.Unavailable || e.Code == errs.Overloaded):
+		out.Message, out.Advice, out.RetryAfterMs = "interrupted", "Nothing was applied. Repeat the command, and a large transfer goes on where it stopped.", 0
+	}
 	for _, p := range e.Paths {
 		out.Paths = append(out.Paths, pathJSON{p.Path, p.Version})
 	}
@@ -68,7 +76,11 @@ func (a *app) report(err error) int {
 
 func (e errorJSON) text() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "varve: %s: %s\n", e.Code, e.Message)
+	if strings.HasPrefix(e.Message, "interrupted") {
+		fmt.Fprintf(&text, "varve: %s\n", e.Message)
+	} else {
+		fmt.Fprintf(&text, "varve: %s: %s\n", e.Code, e.Message)
+	}
 	for _, p := range e.Paths {
 		switch {
 		case len(e.Paths) == 1 && strings.Contains(e.Message, strconv.Quote(p.Path)):
@@ -84,6 +96,9 @@ func (e errorJSON) text() string {
 	if e.Advice != "" {
 		fmt.Fprintln(&text, e.Advice)
 	}
+	if e.RequestID != "" {
+		fmt.Fprintf(&text, "In the nodes' logs this is request %s.\n", e.RequestID)
+	}
 	return text.String()
 }
 
@@ -96,7 +111,9 @@ func (a *app) advice(e *errs.Error) string {
 	retry := max(time.Duration(e.RetryAfterMs)*time.Millisecond, time.Second).Round(time.Second)
 	switch e.Code {
 	case errs.Conflict:
-		if e.Head != 0 {
+		if a.onContest != "" && len(e.Paths) > 0 {
+			sentences = append(sentences, a.onContest)
+		} else if e.Head != 0 {
 			sentences = append(sentences, fmt.Sprintf("The newest version is %d; look at it before trying again.", e.Head))
 		}
 	case errs.Unavailable:
@@ -106,7 +123,7 @@ func (a *app) advice(e *errs.Error) string {
 	case errs.Full:
 		sentences = append(sentences, fmt.Sprintf("Make room, and try again in %v or later.", retry))
 	case errs.Damaged:
-		sentences = append(sentences, "No wrong bytes were delivered. Bring back the lost nodes, or publish the files again.")
+		sentences = append(sentences, cmp.Or(a.ownAdvice, "No wrong bytes were delivered. Bring back the lost nodes, or publish the files again."))
 	}
 	return strings.Join(sentences, " ")
 }

@@ -5,24 +5,35 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-imaging/varve/internal/dev"
+	"github.com/tidewater-imaging/varve/internal/cli/dev"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
+
+// oneCoreBeat gives up 3 ms of the median for a quarter of the messages, which on one core make the tail (journal 89).
+const oneCoreBeat = 12 * time.Millisecond
 
 func (a *app) serveCommand() *cobra.Command {
 	var config node.Config
 	var level slog.Level
+	var processors uint16
+	var logJSON bool
 	command := &cobra.Command{
-		Use:   "serve --dir DIR --listen ADDR",
+		Use:   "serve --dir DIR --listen ADDR | --config FILE",
 		Short: "Run one node, until it is interrupted",
-		Long:  "Run one node. A new node waits until it is founded by `varve init`, or has joined a cluster through --join.",
+		Long:  "Run one node. A new node waits until it is founded by `varve init`, or has joined a cluster through --join.\n\n" + settingsHelp,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			a.started = true
-			config.Log = a.logger(level)
+			config.Log = a.logger(level, logJSON || a.json)
+			runtime.GOMAXPROCS(int(processors)) // 0 changes nothing.
+			if config.Beat == 0 && min(runtime.GOMAXPROCS(0), runtime.NumCPU()) == 1 {
+				config.Beat = oneCoreBeat
+			}
 			return node.Run(command.Context(), config)
 		},
 	}
@@ -35,7 +46,10 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.StringVar(&config.Zone, "zone", "", "the zone, such as a rack, whose nodes may fail together")
 	flags.StringVar(&config.Machine, "machine", "", "a name that the nodes on one machine's disks share (default: a machine of its own)")
 	flags.StringSliceVar(&config.Roles, "roles", nil, "`ROLES` out of gateway,store,meta (default all)")
+	flags.IntVar(&config.SmallCluster, "small-cluster", 0, "make the protection that is suggested for `N` stores the default of new namespaces")
 	flags.DurationVar(&config.DownAfter, "down-after", 0, "how long a node may be silent before it is marked down (default 10s)")
+	flags.DurationVar(&config.Beat, "beat", 0, "how long a busy gateway gathers small commits; a leader gathers for half as long (default 8ms, or 12ms on one core)")
+	flags.DurationVar(&config.QueueDelay, "queue-delay", 0, "the mean delay at which an overloaded namespace's commits are held; that begins once it has stood at four times this (default 30ms)")
 	flags.DurationVar(&config.LeaseLife, "lease-life", 0, "how long a lease lasts without renewal (default 1m)")
 	flags.DurationVar(&config.TransactionLife, "txn-ttl", 0, "how long a transaction may idle, unless it is begun with --ttl (default 1h)")
 	flags.DurationVar(&config.TrashFor, "trash-for", 0, "how long an erased shard rests in the trash, unless the space is needed (default 1h)")
@@ -47,24 +61,37 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.Var(valueFlag("SIZE", &config.RepairBytesPerSecond, parseSize), "repair-budget", "bytes a second that this store may move for repair (default 64MiB)")
 	flags.DurationVar(&config.Tick, "tick", 0, "Raft's tick; an election starts after 10 to 20 (default 50ms)")
 	flags.Var(valueFlag("SIZE", &config.ReserveBytes, parseSize), "reserve-bytes", "refuse shards when the disk has less free than this (default 1GiB)")
-	flags.Var(valueFlag("SIZE", &config.GatewayMemoryBytes, parseSize), "gateway-memory", "memory for blocks in flight (default 512MiB)")
+	flags.Var(valueFlag("SIZE", &config.GatewayMemoryBytes, parseSize), "gateway-memory", "memory for blocks in flight (default 576MiB)")
 	flags.Var(valueFlag("SIZE", &config.MaxLogBytes, parseSize), "max-log-bytes", "bound on the shared Raft log (default 256MiB)")
+	flags.Uint16Var(&processors, "processors", 0, "run on at most `N` cores at a time, for a node that shares its machine (default all)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
+	flags.Var(valueFlag("FORMAT", &logJSON, parseLogFormat), "log-format", "text or json, on standard error (default text)")
+	settleSecurity := addSecurityFlags(command, &config)
 	command.PreRunE = func(*cobra.Command, []string) error {
+		if err := applySettings(command.LocalNonPersistentFlags(), a.configFile); err != nil {
+			return err
+		}
 		if config.Dir == "" || config.Listen == "" {
 			return errors.New("--dir and --listen are needed")
 		}
 		if min(config.DownAfter, config.LeaseLife, config.TransactionLife, config.TrashFor, config.Tick) < 0 {
 			return errors.New("a duration cannot be negative")
 		}
-		return nil
+		return settleSecurity()
 	}
 	return command
 }
 
-func (a *app) logger(level slog.Level) *slog.Logger {
+func parseLogFormat(text string) (isJSON bool, err error) {
+	if text != "text" && text != "json" {
+		return false, errors.New("it must be text or json")
+	}
+	return text == "json", nil
+}
+
+func (a *app) logger(level slog.Level, asJSON bool) *slog.Logger {
 	options := &slog.HandlerOptions{Level: level}
-	if a.json {
+	if asJSON {
 		return slog.New(slog.NewJSONHandler(a.stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(a.stderr, options))
@@ -81,6 +108,9 @@ Arguments after -- are given to every node's "varve serve".`,
 		Args: func(command *cobra.Command, args []string) error {
 			if len(args) > 0 && command.ArgsLenAtDash() != 0 {
 				return errors.New("arguments for the nodes go after --")
+			}
+			if flags := command.Flags(); flags.Changed("nodes") && config.Nodes == 0 || flags.Changed("port") && config.Port == 0 {
+				return errors.New("--nodes and --port cannot be 0")
 			}
 			return nil
 		},

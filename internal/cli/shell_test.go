@@ -20,20 +20,21 @@ func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
 type shell struct {
 	t        *testing.T
 	endpoint string
+	config   string
 	client   *client.Client
 }
 
 func newShell(t *testing.T, settings ...string) shell {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Nodes: 1})
-	s := shell{t, cluster.Endpoints()[0], cluster.Client()}
+	s := shell{t, cluster.Endpoints()[0], cluster.ConfigFile(), cluster.Client()}
 	s.want(0, append([]string{"ns", "create", "tiles", "--block-size", "64KiB"}, settings...)...)
 	return s
 }
 
 func (s shell) want(status int, args ...string) string {
 	s.t.Helper()
-	got, output := run(s.t, append(args, "--endpoint", s.endpoint)...)
+	got, output := run(s.t, append(args, "--config", s.config, "--endpoint", s.endpoint)...)
 	if got != status {
 		s.t.Fatalf("%q exited with %d, want %d", args, got, status)
 	}
@@ -51,6 +52,7 @@ func (s shell) meddled(meddle func(route string)) shell {
 	gateway, err := url.Parse(s.endpoint)
 	must(s.t, err)
 	proxy := httputil.NewSingleHostReverseProxy(gateway)
+	proxy.Transport = harness.Keyless()
 	s.endpoint = serve(s.t, func(w http.ResponseWriter, r *http.Request) {
 		route, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
 		meddle(route)

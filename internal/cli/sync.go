@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -12,13 +13,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 // syncer works out what makes a folder in a namespace like one on this machine.
 type syncer struct {
 	commitFlags
+	selection
 	delete, dryRun bool
 
 	// unmatched holds, by path, the local files that the listing has not shown yet.
@@ -55,8 +57,14 @@ func (r *syncReport) counts() string {
 
 func (a *app) syncCommand() *cobra.Command {
 	var s syncer
-	command := a.writing("sync [--delete] [--dry-run] LOCAL ADDRESS", "Send what differs in a folder, as one commit", 2,
+	command := a.writing("sync [--delete] [--dry-run] FROM TO", "Transfer what differs in a folder: up as one commit, or down", 2,
 		func(ctx context.Context, c *client.Client, args []string) error {
+			if s.dryRun {
+				s.report.Differences = []client.Difference{}
+			}
+			if strings.HasPrefix(args[0], client.Scheme) {
+				return a.syncDown(ctx, c, args[0], args[1], &s)
+			}
 			to, err := parseTarget(args[1])
 			if err != nil {
 				return err
@@ -73,13 +81,18 @@ func (a *app) syncCommand() *cobra.Command {
 			}
 			return a.finishSync(ctx, c, to, &s)
 		})
-	command.Long = `Make a folder in a namespace hold the files of LOCAL. Contents are compared by their blocks' hashes, never by
-time; only blocks that the namespace lacks are sent; and if nothing differs, no version is made.
+	command.Long = `Make TO hold the files of FROM. One is a folder on this machine, and the other an address. Contents are compared
+by their blocks' hashes, never by time. What --include and --exclude leave out is not deleted either.
+
+Upwards, only blocks that the namespace lacks are sent; and if nothing differs, no version is made.
 A file that ` + "`varve lost`" + ` lists is sent again, which heals it.
 If another writer changes one of the same paths meanwhile, the sync is a conflict and applies nothing.`
 	s.addUploading(s.addTo(command))
+	s.resumable = true
+	s.addPatterns(command)
+	s.addFollowing(command)
 	flags := command.Flags()
-	flags.BoolVar(&s.delete, "delete", false, "also delete the files that LOCAL lacks")
+	flags.BoolVar(&s.delete, "delete", false, "also delete the files that FROM lacks")
 	flags.BoolVar(&s.dryRun, "dry-run", false, "only list what would change")
 	_ = flags.MarkHidden("recursive") // A sync always is.
 	return command
@@ -89,11 +102,7 @@ func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Addres
 	r := &s.report
 	switch ifHead := s.options.IfHead; {
 	case s.dryRun:
-		slices.SortFunc(r.Differences, func(x, y client.Difference) int { return strings.Compare(x.Path, y.Path) })
-		return a.print(r, func(p page) {
-			describeDifferences(p, r.Differences)
-			p.line("dry run: %s", r.counts())
-		})
+		return a.printDryRun(r)
 	case len(s.changes) == 0 && ifHead != nil && *ifHead != r.Version:
 		conflict := errs.New(errs.Conflict, "the head is version %d, not %d", r.Version, *ifHead)
 		conflict.Head = r.Version
@@ -109,17 +118,25 @@ func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Addres
 	return a.printOutcome(r, to.Namespace, r.Outcome, ": "+r.counts())
 }
 
+func (a *app) printDryRun(r *syncReport) error {
+	slices.SortFunc(r.Differences, func(x, y client.Difference) int { return strings.Compare(x.Path, y.Path) })
+	return a.print(r, func(p page) {
+		describeDifferences(p, r.Differences)
+		p.line("dry run: %s", r.counts())
+	})
+}
+
 func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to client.Address, bar *progress) error {
 	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
 		return invalid("%s is not a folder: publish one file with put", dir)
 	}
+	if changing, err := c.MayChange(ctx, to); err != nil || to.Ref != "" && !changing {
+		return cmp.Or(err, invalid("%s cannot be written: snapshots never change", to))
+	}
+	s.unmatched, s.report.Transaction = map[string]localFile{}, to.Ref
 	to, release := hold(ctx, c, to)
 	defer release()
-	s.unmatched, s.report.Transaction = map[string]localFile{}, transactionOf(to)
-	if s.dryRun {
-		s.report.Differences = []client.Difference{}
-	}
-	if err := walkLocal(ctx, dir, to.Path, func(file localFile) { s.unmatched[file.path] = file }); err != nil {
+	if err := s.walkLocal(ctx, dir, to.Path, func(file localFile) { s.unmatched[file.path] = file }); err != nil {
 		return err
 	}
 	ns, err := c.GetNamespace(ctx, to.Namespace)
@@ -129,9 +146,10 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 	if s.lost, err = lostAtHead(ctx, c, to.Namespace); err != nil {
 		return err
 	}
-	for page, err := range c.Pages(ctx, to, client.ListOptions{Recursive: true, Blocks: true, Limit: pageFiles}) {
+	for page, err := range c.Pages(ctx, to, client.ListOptions{Recursive: true, Blocks: true, Metadata: true, Limit: pageFiles}) {
 		if err == nil {
 			s.report.Version = page.At
+			page.Files = slices.DeleteFunc(page.Files, func(file client.File) bool { return !s.takes(strings.TrimPrefix(file.Path, to.Path)) })
 			err = s.comparePage(ctx, page.Files, int64(ns.Settings.BlockSize), bar)
 		}
 		if err != nil {
@@ -139,7 +157,7 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 		}
 	}
 	for _, local := range s.unmatched {
-		s.note(put(local, local.source()).IfAbsent(), client.Difference{Kind: added, SizeAfter: local.size})
+		s.note(s.ifStill(put(local, local.source()), client.File{}), client.Difference{Kind: added, SizeAfter: local.size})
 	}
 	s.unmatched = nil
 	return nil
@@ -158,7 +176,7 @@ func (s *syncer) comparePage(ctx context.Context, files []client.File, blockSize
 				return s.compareFile(ctx, local, remote, blockSize)
 			})
 		case s.delete:
-			s.note(ifStill(client.Delete(remote.Path), remote), client.Difference{Kind: deleted, SizeBefore: remote.Size})
+			s.note(s.ifStill(client.Delete(remote.Path), remote), client.Difference{Kind: deleted, SizeBefore: remote.Size})
 		}
 	}
 	return group.Wait()
@@ -167,16 +185,18 @@ func (s *syncer) comparePage(ctx context.Context, files []client.File, blockSize
 func (s *syncer) compareFile(ctx context.Context, local localFile, remote client.File, blockSize int64) error {
 	source := local.source()
 	if local.size == remote.Size {
-		blocks, err := source.Blocks(ctx, blockSize)
+		blocks, err := source.BlocksLike(ctx, remote.Blocks)
 		if err != nil {
 			return errs.New(client.Code(err), "cannot read %q: %s", local.name, messageOf(err))
 		}
-		if slices.EqualFunc(blocks, remote.Blocks, func(x, y client.Block) bool { return x.SHA256 == y.SHA256 }) && s.keepEqual(remote.Path) {
+		if sameBlocks(blocks, remote.Blocks) && local.kind == attributesIn(remote.Metadata).kind && s.keepEqual(remote.Path) {
 			return nil
 		}
-		source = source.WithBlocks(blocks)
+		if !slices.ContainsFunc(blocks[:max(0, len(blocks)-1)], func(b client.Block) bool { return b.Size != blockSize }) {
+			source = source.WithBlocks(blocks)
+		}
 	}
-	s.note(ifStill(put(local, source), remote), client.Difference{Kind: modified, SizeBefore: remote.Size, SizeAfter: local.size})
+	s.note(s.ifStill(put(local, source), remote), client.Difference{Kind: modified, SizeBefore: remote.Size, SizeAfter: local.size})
 	return nil
 }
 
@@ -193,19 +213,28 @@ func (s *syncer) keepEqual(path string) bool {
 }
 
 func put(local localFile, source client.Source) client.Change {
-	return client.Put(local.path, source).WithContentType(guessType(local.path))
+	return client.Put(local.path, source).WithContentType(guessType(local.path)).WithMetadata(local.with(nil))
 }
 
-// ifStill keeps a change from undoing a write that the listing did not show. What a transaction has
-// written itself has no version to ask for.
-func ifStill(change client.Change, listed client.File) client.Change {
-	if listed.Version == 0 {
+// ifStill keeps a change from undoing a write that the listing did not show. In a transaction or a branch its
+// commit sees to that, and a condition that nobody asked for would stand in the way of --on-conflict ours.
+func (s *syncer) ifStill(change client.Change, listed client.File) client.Change {
+	if s.report.Transaction != "" {
 		return change
 	}
 	return change.IfVersion(listed.Version)
 }
 
 func (s *syncer) note(change client.Change, d client.Difference) {
+	d.Path = change.Path()
+	if s.count(d); !s.dryRun {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.changes, s.bytes = append(s.changes, change), s.bytes+d.SizeAfter
+	}
+}
+
+func (s *syncer) count(d client.Difference) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch d.Kind {
@@ -215,10 +244,11 @@ func (s *syncer) note(change client.Change, d client.Difference) {
 		s.report.Modified++
 	case deleted:
 		s.report.Deleted++
+	default:
+		s.report.Unchanged++
+		return
 	}
-	if d.Path = change.Path(); s.dryRun {
+	if s.dryRun {
 		s.report.Differences = append(s.report.Differences, d)
-	} else {
-		s.changes, s.bytes = append(s.changes, change), s.bytes+d.SizeAfter
 	}
 }

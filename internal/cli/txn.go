@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 func (a *app) txnCommand() *cobra.Command {
@@ -23,6 +25,7 @@ at varve://NS@TXN/PATH, and nobody else sees those writes until it commits.`
 
 func (a *app) txnBeginCommand() *cobra.Command {
 	var options client.BeginOptions
+	var quiet bool
 	command := a.writing("begin NS [--ttl DURATION]", "Begin a transaction at the newest version", 1,
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
 			options.Author = authorOr(options.Author)
@@ -30,28 +33,54 @@ func (a *app) txnBeginCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.print(t, func(p page) { p.line("%s%s@%s begins at version %d", client.Scheme, t.Namespace, t.Ref, t.Base) })
+			return a.print(t, func(p page) {
+				if quiet {
+					p.line("%s", t.Ref)
+				} else {
+					p.line("%s%s@%s begins at version %d", client.Scheme, t.Namespace, t.Ref, t.Base)
+				}
+			})
 		}))
+	command.Flags().BoolVarP(&quiet, "quiet", "q", false, "print only the transaction's ref")
 	command.Flags().Var(valueFlag("DURATION", &options.TTL, parseDuration), "ttl", "how long it may go unused, from 1s to 30d (default: the gateway's --txn-ttl)")
+	command.Flags().Var(valueFlag("SIZE", &options.Bytes, positive[uint64](parseSize)), "size", "the most that it will upload; that much staging room is set aside now")
 	addAuthor(command, &options.Author)
 	return command
 }
 
 func (a *app) txnCommitCommand() *cobra.Command {
+	return a.committing("commit varve://NS@TXN", "Make one version of all that a transaction wrote; it is safe to repeat", parseTransaction)
+}
+
+// committing returns the command that commits a transaction, or merges a branch.
+func (a *app) committing(use, short string, parse func(*client.Client, string) (*client.Transaction, error)) *cobra.Command {
 	var f commitFlags
-	return f.addCommitting(a.writing("commit varve://NS@TXN", "Make one version of all that a transaction wrote; it is safe to repeat", 1,
+	command := f.addCommitting(a.writing(use+" [--on-conflict ours|theirs]", short, 1,
 		func(ctx context.Context, c *client.Client, args []string) error {
-			t, err := parseTransaction(c, args[0])
+			t, err := parse(c, args[0])
 			if err != nil {
 				return err
 			}
-			f.options.Author = authorOr(f.options.Author)
+			if f.options.Author = authorOr(f.options.Author); names.IsName(t.Ref) {
+				f.options.Message = cmp.Or(f.options.Message, "merge "+t.Ref)
+			}
+			a.onContest = "Write the paths again at " + t.Address("PATH").String() + " and repeat this command, or repeat it with --on-conflict ours or theirs."
+			if f.options.OnConflict == client.Ours {
+				a.onContest = "Write the paths again, without a condition, and repeat this command; or repeat it with --on-conflict theirs."
+			}
 			outcome, err := t.Commit(ctx, f.options)
 			if err != nil {
 				return err
 			}
 			return a.printOutcome(outcome, t.Namespace, outcome, "")
 		}))
+	command.Long = short + `.
+
+If another commit has changed one of its paths since its base, nothing is applied, the paths are listed, and it stays open.
+Write those paths again and repeat the command, or choose a side for all of them: "ours" makes them what it sees there,
+unless it wrote one with --if-absent or --if-version, and "theirs" leaves them as the newest version has them.`
+	command.Flags().StringVar((*string)(&f.options.OnConflict), "on-conflict", "", "who wins where another commit came first: `ours|theirs` (default: it is a conflict)")
+	return command
 }
 
 func (a *app) abortTransaction(ctx context.Context, c *client.Client, args []string) error {

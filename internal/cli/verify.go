@@ -42,7 +42,9 @@ func (a *app) verifyCommand() *cobra.Command {
 			return a.print(t, func(p page) { p.line("verified %v: every hash matches", t) })
 		})
 	command.Long = "Read every byte of a file, a folder or a whole version, and check every block's SHA-256 on this machine.\n" +
-		"Every file that fails is named."
+		"Every file that fails is named.\n\n" +
+		"With --manifest, the argument is a local folder from `varve get -r --manifest`, and no cluster is asked."
+	a.addOfflineCheck(command)
 	return command
 }
 
@@ -52,7 +54,7 @@ func verifyFile(ctx context.Context, c *client.Client, file client.Address, bar 
 		return tally{}, err
 	}
 	bar.total.Store(stat.Size)
-	t := tally{Version: stat.At, Transaction: transactionOf(file), Files: 1, Bytes: stat.Size}
+	t := tally{Version: stat.At, Transaction: transactionOf(ctx, c, file), Files: 1, Bytes: stat.Size}
 	var lost casualties
 	if _, err := c.Download(ctx, file.Pin(stat.At), countingWriter{discard{}, bar}); err != nil {
 		lost.add(file, err)

@@ -115,6 +115,10 @@ func TestLogDiffAndRollbackAgreeOnWhatHappened(t *testing.T) {
 	if audit := result[client.Audit](s, "audit", "tiles"); !audit.Clean || audit.Head != 6 {
 		t.Errorf("the audit is %+v", audit)
 	}
+	audits := result[[]namedAudit](s, "audit", "--all")
+	if !slices.ContainsFunc(audits, func(a namedAudit) bool { return a.Namespace == "tiles" && a.Clean && a.Head == 6 }) {
+		t.Errorf("the audits are %+v", audits)
+	}
 }
 
 func TestReadsOutliveTheExpiryOfTheirVersionAndLeaveNoHold(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -24,10 +24,14 @@ const (
 type tally struct {
 	// Version is the version of the namespace that was read.
 	Version uint64 `json:"version"`
-	// Transaction is set if that was read, over its base at Version.
+	// Transaction is set if that, or a branch, was read, over its base at Version.
 	Transaction string `json:"transaction,omitempty"`
 	Files       int    `json:"files"`
 	Bytes       int64  `json:"bytes"`
+	// Skipped counts the files that were there already.
+	Skipped int `json:"skipped,omitempty"`
+	// Renamed holds, by its path within the folder, the name of each file that could not be saved under its own.
+	Renamed map[string]string `json:"renamed,omitempty"`
 }
 
 func (t tally) String() string {
@@ -37,8 +41,9 @@ func (t tally) String() string {
 	return fmt.Sprintf("%s (%s) of version %d", count(t.Files, "file"), formatBytes(t.Bytes), t.Version)
 }
 
-func transactionOf(address client.Address) string {
-	if address.InTransaction() {
+// transactionOf returns the ref of a transaction or a branch. If it cannot tell, the read that goes with it says why.
+func transactionOf(ctx context.Context, c *client.Client, address client.Address) string {
+	if changing, _ := c.MayChange(ctx, address); changing {
 		return address.Ref
 	}
 	return ""
@@ -49,14 +54,26 @@ func transactionOf(address client.Address) string {
 func walk(ctx context.Context, c *client.Client, folder client.Address, bar *progress,
 	visit func(ctx context.Context, file client.Address) error,
 ) (tally, error) {
-	t := tally{Transaction: transactionOf(folder)}
+	return walkLaidOut(ctx, c, folder, &selection{}, bar, func(ctx context.Context, file client.Address, _ string) error { return visit(ctx, file) })
+}
+
+// walkLaidOut also tells each visit the path, within the folder, that the file can have on this machine. It leaves out what is not chosen.
+func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, bar *progress,
+	visit func(ctx context.Context, file client.Address, local string) error,
+) (tally, error) {
+	t := tally{Transaction: transactionOf(ctx, c, folder)}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(1 + parallelFiles)
+	files := layout{place: func(path, local string) {
+		file := folder.Pin(t.Version).WithPath(path)
+		group.Go(func() error { return visit(ctx, file, strings.TrimPrefix(local, folder.Path)) })
+	}}
 	group.Go(func() error {
 		for page, err := range c.Pages(ctx, folder, client.ListOptions{Recursive: true, Limit: pageFiles}) {
 			if err != nil {
 				return err
 			}
+			page.Files = slices.DeleteFunc(page.Files, func(file client.File) bool { return !chosen.takes(strings.TrimPrefix(file.Path, folder.Path)) })
 			for _, file := range page.Files {
 				if names.CheckPath(file.Path) != nil || !strings.HasPrefix(file.Path, folder.Path) {
 					return invalid("the listing of %s holds the impossible path %q", folder, file.Path)
@@ -69,13 +86,17 @@ func walk(ctx context.Context, c *client.Client, folder client.Address, bar *pro
 				if ctx.Err() != nil {
 					return interrupted(ctx)
 				}
-				group.Go(func() error { return visit(ctx, folder.Pin(page.At).WithPath(file.Path)) })
+				files.add(file.Path)
 			}
 		}
+		files.finish()
 		return nil
 	})
 	if err := group.Wait(); err != nil {
 		return t, err
+	}
+	if t.Files == 0 && chosen.checkUnused() != nil {
+		return t, errs.New(errs.NotFound, "no file under %s is chosen by --include and --exclude", folder)
 	}
 	if t.Files == 0 && folder.Path != "" {
 		return t, errs.New(errs.NotFound, "there is no file under %s", folder)
@@ -100,6 +121,17 @@ func resolve(ctx context.Context, c *client.Client, address client.Address) (cli
 	return address, nil
 }
 
+// suggestRecursive explains an error that comes of taking a folder for a file.
+func suggestRecursive(ctx context.Context, c *client.Client, file client.Address, err error) error {
+	if !errs.Is(err, errs.NotFound) || isFolder(file.Path) {
+		return err
+	}
+	if found, _ := resolve(ctx, c, file); isFolder(found.Path) {
+		return errs.New(errs.NotFound, "%s is a folder, not a file: use -r to act on all that is in it", file)
+	}
+	return err
+}
+
 // casualties are the files that could not be read, while the others went on.
 type casualties struct {
 	mu    sync.Mutex
@@ -122,12 +154,21 @@ func (c *casualties) add(file client.Address, err error) {
 	c.paths = append(c.paths, path)
 }
 
+// absorb keeps an error that concerns only this file, since the others are worth all the more. It returns any other.
+func (c *casualties) absorb(file client.Address, err error) error {
+	if err = localError(err); errs.Is(err, errs.Damaged) || errs.Is(err, errs.Invalid) {
+		c.add(file, err)
+		return nil
+	}
+	return err
+}
+
 // err names every casualty. `stopped` is what ended the walk early, if anything did.
 func (c *casualties) err(t tally, stopped error) error {
 	if c.worst == nil {
 		return stopped
 	}
-	e := errs.New(c.worst.Code, "%d of %s could not be read; for one, %s", len(c.paths), count(t.Files, "file"), c.worst.Message)
+	e := errs.New(c.worst.Code, "%d of %s could not be read or saved; for one, %s", len(c.paths), count(t.Files, "file"), c.worst.Message)
 	if stopped != nil {
 		e.Message += "; not all the others were tried: " + messageOf(stopped)
 	}

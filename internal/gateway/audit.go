@@ -3,8 +3,8 @@ package gateway
 import (
 	"context"
 
-	"github.com/tidewater-imaging/varve/internal/audit"
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )

@@ -5,9 +5,9 @@ import (
 	"encoding/hex"
 	"math"
 
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -36,7 +36,7 @@ func (g *Gateway) Stat(ctx context.Context, r *varvepb.StatRequest) (*varvepb.St
 
 // List returns one page of a listing.
 func (g *Gateway) List(ctx context.Context, r *varvepb.ListRequest) (*varvepb.ListResponse, error) {
-	list := &pb.List{Prefix: r.Prefix, Recursive: r.Recursive, From: r.From, Limit: r.Limit, Blocks: r.Blocks}
+	list := &pb.List{Prefix: r.Prefix, Recursive: r.Recursive, From: r.From, Limit: r.Limit, Blocks: r.Blocks, Metadata: r.Metadata}
 	answer, err := g.askByName(ctx, r.Namespace, &pb.Query{Ref: r.Ref, Op: &pb.Query_List{List: list}})
 	return answer.GetListing(), err
 }
@@ -47,6 +47,9 @@ func (g *Gateway) Log(ctx context.Context, r *varvepb.LogRequest) (*varvepb.LogR
 		return nil, errs.New(errs.Invalid, "a transaction has no log until it commits")
 	}
 	answer, err := g.askByName(ctx, r.Namespace, &pb.Query{Ref: r.Ref, Op: &pb.Query_Log{Log: &pb.Log{Path: r.Path, From: r.From, Limit: r.Limit}}})
+	if answer.GetBranch() {
+		return nil, errs.New(errs.Invalid, "a branch has no history of its own: a diff shows what it has changed, and its merge is one commit")
+	}
 	return answer.GetLog(), err
 }
 
@@ -91,7 +94,7 @@ func (g *Gateway) askByName(ctx context.Context, name string, query *pb.Query) (
 	if err != nil {
 		return nil, err
 	}
-	return g.ask(ctx, ns, query)
+	return g.askAdmitted(ctx, ns, query)
 }
 
 // CreateSnapshot gives a version a name, for good.

@@ -8,25 +8,26 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/leases"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/names"
-	"github.com/tidewater-imaging/varve/internal/packs"
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/storage/leases"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 const (
 	// DefaultMemoryBytes lets four full 64 MiB blocks be in flight.
-	DefaultMemoryBytes = 512 << 20
+	DefaultMemoryBytes = 576 << 20
 	// minMemoryBytes holds one full block with its parity, and a little more.
 	minMemoryBytes = 192 << 20
 	// DefaultLeaseLife is how long a lease outlives a node that has died.
@@ -41,63 +42,108 @@ type Config struct {
 	Net  *transport.Net
 	Maps *cluster.Cache
 	Meta *meta.Client
+	// SmallCluster, if not 0, is the number of stores whose suggested protection is the default of new namespaces.
+	SmallCluster int
 	// MemoryBytes bounds what requests in flight may hold. 0 means DefaultMemoryBytes.
 	MemoryBytes int64
 	// LeaseLife is how long a lease outlives a gateway that has died. 0 means a minute.
 	LeaseLife time.Duration
 	// TransactionLife is how long a transaction may idle unless its client says. 0 means an hour.
 	TransactionLife time.Duration
-	Log             *slog.Logger
+	// Beat is how long a busy gateway gathers small publishes. 0 means DefaultBeat.
+	Beat time.Duration
+	// Cores is how many the node has. 0 means many.
+	Cores int
+	// QueueDelay is the mean delay at which the commits of an overloaded namespace are held. 0 means DefaultQueueDelay.
+	QueueDelay time.Duration
+	Log        *slog.Logger
 }
 
 // Gateway serves every namespace of a cluster.
 type Gateway struct {
-	net    *transport.Net
-	maps   *cluster.Cache
-	meta   *meta.Client
-	packs  *packs.Packs
-	leases *leases.Keeper
+	net       *transport.Net
+	maps      *cluster.Cache
+	meta      *meta.Client
+	packs     *packs.Packs
+	leases    *leases.Keeper
+	batches   batcher
+	meter     *meter
+	stopMeter context.CancelFunc
+	records   *records
+
+	commits, reads *admission.Limiter
+	refusals       struct{ buffers, staging, stalled atomic.Uint64 }
 
 	leaseLife, transactionLife time.Duration
+	// clocks has a *clock for each namespace's ID.
+	clocks       sync.Map
+	smallCluster int
+	cores        int
 
 	// A request takes these in this order and never the reverse, so requests cannot deadlock.
-	changeBytes *semaphore.Weighted
-	intake      *block.Buffers
-	buffers     *block.Buffers
+	changes *admission.Shares
+	// Small publishes have a share of the intake that large ones cannot take.
+	smallUploads, largeUploads *admission.Shares
+	intake                     *block.Buffers
+	buffers                    *block.Buffers
 }
 
 // New starts a gateway.
 func New(c Config) *Gateway {
 	memory := max(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), minMemoryBytes)
-	buffers := block.NewBuffers(memory * 13 / 16)
+	// Of the four parts for uploads, three are their intake, and one is left for the copies that batches make.
+	part := memory / 18
+	buffers := block.NewBuffers(13 * part)
 	leaseLife := cmp.Or(c.LeaseLife, DefaultLeaseLife)
-	return &Gateway{
+	g := &Gateway{
 		net:             c.Net,
 		maps:            c.Maps,
 		meta:            c.Meta,
 		packs:           packs.New(c.Net, c.Maps, buffers),
 		leases:          leases.NewKeeper(c.Meta, leaseLife, c.Log),
 		leaseLife:       leaseLife,
+		smallCluster:    c.SmallCluster,
+		cores:           c.Cores,
 		transactionLife: cmp.Or(c.TransactionLife, defaultTransactionLife),
-		changeBytes:     semaphore.NewWeighted(memory / 16),
-		intake:          block.NewBuffers(memory * 2 / 16),
+		changes:         admission.NewShares("changes", part),
+		smallUploads:    admission.NewShares("small publishes", 2*part),
+		largeUploads:    admission.NewShares("uploads", 2*part),
+		intake:          block.NewBuffers(3 * part),
 		buffers:         buffers,
+		records:         newRecords(c.Log),
 	}
+	g.commits, g.reads = newLimiters(cmp.Or(c.QueueDelay, DefaultQueueDelay))
+	g.batches = batcher{g: g, beat: cmp.Or(c.Beat, DefaultBeat), unproposed: map[uint32]int{}}
+	ctx, stop := context.WithCancel(context.Background())
+	g.meter, g.stopMeter = newMeter(), stop
+	go g.meter.run(ctx, g.reportLoad)
+	return g
 }
 
 // Close stops renewing leases. Their leaders end them.
-func (g *Gateway) Close() { g.leases.Close() }
+func (g *Gateway) Close() {
+	g.stopMeter()
+	g.leases.Close()
+}
 
 // borrow takes a buffer, or refuses the request if none comes free soon.
-func borrow(ctx context.Context, from *block.Buffers, n int) ([]byte, error) {
+func (g *Gateway) borrow(ctx context.Context, from *block.Buffers, n int) ([]byte, error) {
+	if buffer, ok := from.TryGet(n); ok {
+		return buffer, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, memoryPatience)
 	defer cancel()
-	return from.Get(ctx, n)
+	buffer, err := from.Get(ctx, n)
+	if err != nil {
+		g.refusals.buffers.Add(1)
+	}
+	return buffer, err
 }
 
 // lookup finds a namespace in this node's map. Only the root can say that there is none.
 func (g *Gateway) lookup(ctx context.Context, name string) (*clusterpb.Namespace, error) {
 	if ns := g.maps.Map().Namespace(name); ns != nil {
+		g.meter.count(ns.Id)
 		return ns, nil
 	}
 	return g.lookupFresh(ctx, name)
@@ -141,12 +187,12 @@ func errRecreated(name string) error {
 // ask reads from a namespace. A query that names its versions needs no majority. One that names a
 // transaction is a use of it, and waits a while if that is at work on a large change.
 func (g *Gateway) ask(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (answer *pb.Answer, err error) {
-	fixed := func(ref string) bool { return ref != "" && !names.IsTransaction(ref) }
+	fixed := func(ref string) bool { return !names.IsMoving(ref) && !names.IsTransaction(ref) }
 	for poll := newPoll(true); ; {
 		if fixed(query.Ref) && (query.GetDiff() == nil || fixed(query.GetDiff().FromRef)) {
 			answer, err = g.meta.QueryAny(ctx, ns, query)
 		} else {
-			answer, _, err = g.meta.Query(ctx, ns, query)
+			answer, err = g.meta.QueryWithin(ctx, ns, query, g.batches.untilProposal(ns))
 		}
 		if answer.GetRenew() {
 			if _, renewErr := g.renew(ctx, ns, query.Ref); errs.Is(renewErr, errs.Full) {

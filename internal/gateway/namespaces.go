@@ -8,11 +8,12 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/consensus"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/names"
-	"github.com/tidewater-imaging/varve/internal/namespace"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -24,11 +25,13 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	id := cmp.Or(r.Id, rand.Uint64()|1<<63)
-	if id <= math.MaxUint32 || r.Replicas != 0 && r.Replicas != 3 && r.Replicas != 5 {
-		return nil, errs.New(errs.Invalid, "a namespace has 3 or 5 replicas, and an ID above 2^32")
+	if r.Replicas != 0 && r.Replicas != 3 && r.Replicas != 5 {
+		return nil, errs.New(errs.Invalid, "a namespace has 3 or 5 replicas, not %d", r.Replicas)
 	}
-	// Protection is fitted to the cluster for good, so count every store that has joined. This also
-	// keeps the answer from being "unknown" when the root is plainly down.
+	if id <= math.MaxUint32 {
+		return nil, errs.New(errs.Invalid, "the request's id is too small: leave it out, or draw a random 64-bit number")
+	}
+	// Count every store that has joined. This also keeps the answer from being "unknown" when the root is plainly down.
 	if _, err := g.meta.Refresh(ctx); err != nil {
 		return nil, err
 	}
@@ -36,14 +39,20 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	for _, count := range g.maps.Map().StoresByZone() {
 		stores += count
 	}
-	settings, err := namespace.FirstSettings(r.Settings, stores)
+	asked := r.Settings
+	if g.smallCluster > 0 {
+		asked = namespace.ForSmallCluster(asked, g.smallCluster)
+	}
+	settings, err := namespace.FirstSettings(asked, stores)
 	if err != nil {
 		return nil, err
 	}
+	before := g.maps.Map().Epoch()
 	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas}
 	if _, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}); err != nil {
 		return nil, err
 	}
+	membership.TellGroup(g.net, g.maps.Map(), before, id)
 	created, err := g.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
 	if err != nil || created.Id != id {
 		// It was created all the same, and an error would say otherwise.
@@ -68,7 +77,8 @@ func (g *Gateway) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceReque
 	if len(ns.Replicas) < 3 {
 		description.Notes = append(description.Notes, "the cluster was too small for 3 replicas of the namespace's metadata")
 	}
-	description.Name, description.Id, description.Replicas, description.Leader = ns.Name, ns.Id, g.replicaNames(ns.Replicas), g.nodeName(leader)
+	description.Public = g.maps.Map().Public(ns.Name)
+	description.Name, description.Id, description.Replicas, description.Leader = ns.Name, ns.Id, g.replicaNames(answer.Voters), g.nodeName(leader)
 	return description, nil
 }
 
@@ -111,7 +121,7 @@ func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 		return nil, errs.New(errs.NotFound, "the namespace %q has another ID", r.Name)
 	}
 	var doubt meta.Doubt
-	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{}}}, &doubt)
+	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty}}}, &doubt)
 	if err == nil && sealed.Error != nil {
 		err = sealed.Error
 	}

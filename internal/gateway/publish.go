@@ -6,11 +6,12 @@ import (
 	"io"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 
-	"github.com/tidewater-imaging/varve/internal/names"
-	"github.com/tidewater-imaging/varve/internal/namespace"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -54,6 +55,8 @@ type Destination struct {
 	Transaction string
 	// Protection is empty for the namespace's own.
 	Protection string
+	// Hold drops the changes, and has the transaction keep their blocks for a later publish to name.
+	Hold bool
 }
 
 // Publish is one commit in the making: its changes are added, its bytes go to the stores as they
@@ -65,6 +68,7 @@ type Publish struct {
 	ctx       context.Context
 	uploading context.Context
 	ns        *clusterpb.Namespace
+	flow      admission.Flow
 	to        Destination
 	mostBytes int64
 
@@ -87,14 +91,18 @@ func (g *Gateway) Begin(ctx context.Context, to Destination, mostBytes int64) (*
 			return nil, err
 		}
 	}
-	if to.Transaction != "" && !names.IsTransaction(to.Transaction) {
-		return nil, errs.New(errs.Invalid, "%.80q cannot be written to: only the newest version and an open transaction can", to.Transaction)
+	if to.Transaction != "" && !names.MayTakeWrites(to.Transaction) {
+		return nil, errs.New(errs.Invalid, "%.80q cannot be written to: only the newest version, a branch and an open transaction can", to.Transaction)
 	}
 	ns, err := g.lookup(ctx, to.Namespace)
 	if err != nil {
 		return nil, err
 	}
-	p := &Publish{g: g, ctx: ctx, uploading: ctx, ns: ns, to: to, mostBytes: mostBytes, leave: func() {}}
+	flow := flowOf(ctx, ns)
+	if err := g.commits.Check(flow); err != nil {
+		return nil, err
+	}
+	p := &Publish{g: g, ctx: ctx, uploading: ctx, ns: ns, flow: flow, to: to, mostBytes: mostBytes, leave: func() {}}
 	if to.Transaction != "" {
 		// No more bytes are taken for a transaction that has ended.
 		uploading, refuse := context.WithCancelCause(ctx)
@@ -106,20 +114,27 @@ func (g *Gateway) Begin(ctx context.Context, to Destination, mostBytes int64) (*
 
 // Add adds a change. For a put it reads the content to its end; for any other change content is nil.
 func (p *Publish) Add(change *varvepb.Change, content Content) error {
-	if err := namespace.CheckChange(change); err != nil {
+	return p.AddLogged(&pb.Change{Change: change}, content)
+}
+
+// AddLogged is Add for a change as the log takes it. A put that reuses blocks has no content. The change's Object
+// may be filled in until the next call, since it tells of the content.
+func (p *Publish) AddLogged(added *pb.Change, content Content) error {
+	if err := namespace.CheckLogged(added); err != nil {
 		return err
 	}
-	if err := p.makeRoom(int64(change.SizeVT()) + changeOverheadBytes); err != nil {
+	if err := p.makeRoom(int64(added.SizeVT()) + changeOverheadBytes); err != nil {
 		return err
 	}
-	added := &pb.Change{Change: change}
 	p.changes = append(p.changes, added)
-	if change.GetPut() == nil {
+	change := added.Change
+	if change.GetPut() == nil || added.Reuse != pb.Reuse_REUSE_HINT {
+		p.blocks += len(added.Blocks)
 		return nil
 	}
 	var err error
 	if p.upload == nil {
-		if p.upload, err = p.g.beginUpload(p.uploading, p.ns, p.to.Protection, p.mostBytes); err != nil {
+		if p.upload, err = p.g.beginUpload(p.uploading, p.ns, p.to, p.mostBytes); err != nil {
 			return p.g.checkSuccessor(p.ctx, p.ns, err)
 		}
 	}
@@ -141,8 +156,8 @@ func (p *Publish) makeRoom(bytes int64) error {
 			return err
 		}
 	}
-	if !p.g.changeBytes.TryAcquire(bytes) {
-		return errs.New(errs.Overloaded, "the gateway has too many changes in flight")
+	if err := p.g.changes.Take(p.ctx, p.flow, bytes, 0); err != nil {
+		return err
 	}
 	p.changeBytes += bytes
 	return nil
@@ -154,30 +169,41 @@ func (p *Publish) takePiece() (piece *pb.Commit, err error) {
 	if p.upload != nil {
 		piece.Packs, err = p.upload.flush()
 	}
-	p.g.changeBytes.Release(p.changeBytes)
+	p.g.changes.Give(p.flow, p.changeBytes)
 	p.changes, p.blocks, p.changeBytes = nil, 0, 0
 	return piece, err
 }
 
 // Commit has the namespace's log decide.
 func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+	w := write{began: time.Now(), ns: p.ns, id: options.GetRequestId()}
+	work := p.g.commits.Begin(p.flow)
+	outcome, err := p.commit(options, &w)
+	work.End(served(err))
+	return outcome, p.g.records.write(p.ctx, w, outcome, err)
+}
+
+func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Outcome, error) {
 	if err := namespace.CheckOptions(options); err != nil {
 		return nil, err
-	}
-	spills := p.spill != nil || p.to.Transaction == "" && p.blocks > pieceBlocks
-	piece, err := p.takePiece()
-	if err != nil {
-		return nil, err
-	}
-	if p.upload != nil {
-		p.upload.dropIntake()
 	}
 	r, err := p.g.newRequest(p.ctx, p.ns, options.GetRequestId())
 	if err != nil {
 		return nil, err
 	}
-	if options != nil {
-		options = &varvepb.CommitOptions{Message: options.Message, IdempotencyKey: options.IdempotencyKey, IfHead: options.IfHead, Author: options.Author}
+	w.id, options = r.id, logged(p.ctx, options)
+	if p.small() {
+		if result, err := p.commitInBatch(r, options); result != nil || err != nil {
+			return r.conclude(p.ctx, result, err)
+		}
+	}
+	spills := p.spill != nil || p.to.Transaction == "" && p.blocks > pieceBlocks
+	piece, err := p.takePiece()
+	if err != nil {
+		return nil, r.doubt.Explain(err)
+	}
+	if p.upload != nil {
+		p.upload.dropIntake()
 	}
 	if !spills {
 		piece.Options = options
@@ -203,6 +229,9 @@ func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
 		if err := p.sendPacksAhead(piece); err != nil {
 			return nil, err
 		}
+	}
+	if p.to.Hold {
+		piece.Changes = nil
 	}
 	for round := 1; ; round++ {
 		result, err := r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
@@ -287,19 +316,20 @@ func (p *Publish) Close() {
 		p.spill.release()
 	}
 	p.leave()
-	p.g.changeBytes.Release(p.changeBytes)
+	p.g.changes.Give(p.flow, p.changeBytes)
 }
 
 // rewrite replaces the packs that the gate turned away. It takes a new lease, since the old one may
 // be what was wrong, and keeps the old one for the packs that passed.
 func (u *upload) rewrite(packs []*blockpb.Pack, refusals []*pb.Refusal) error {
 	u.lease.Retire()
-	fresh, err := u.g.leases.Acquire(u.ctx, u.ns)
+	fresh, err := u.nextLease()
 	if err != nil {
 		return err
 	}
 	// What was taken of the old lease for bytes still to come is no use now.
-	u.earlier, u.lease, u.sized = append(u.earlier, u.lease), fresh, false
+	u.dropBudget()
+	u.earlier, u.lease = append(u.earlier, u.lease), fresh
 	for _, refusal := range refusals {
 		old := packs[refusal.Pack]
 		if err := fresh.Take(u.ctx, uint64(old.Size)); err != nil {

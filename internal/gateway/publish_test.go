@@ -10,9 +10,9 @@ import (
 	"testing/iotest"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/namespace"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -159,7 +159,7 @@ func TestNoClientCanCommitAPartOfAnotherOnesPublish(t *testing.T) {
 	open, err := r.ListTransactions(t.Context(), &varvepb.ListTransactionsRequest{Namespace: tiles})
 	must(t, err)
 	spill := open.Transactions[0].Ref
-	for _, ref := range []string{spill, "txn-" + strings.TrimPrefix(spill, "spill-")} {
+	for _, ref := range []string{spill, "txn-" + strings.TrimPrefix(spill, "_spill-")} {
 		if _, err := r.CommitTransaction(t.Context(), &varvepb.CommitTransactionRequest{Namespace: tiles, Transaction: ref}); err == nil {
 			t.Fatalf("%s was committed", ref)
 		}

@@ -2,35 +2,26 @@ package gateway
 
 import (
 	"context"
-	"io"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/names"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// One download holds at most this much, in at most so many blocks: the one being sent, and those read ahead.
+// A download within these can be fetched at once, and so needs no hold on its version.
 const (
-	readWindowBytes  = 2 * block.MaxBytes
-	readWindowBlocks = 16
+	atOnceBytes  = 2 * block.MaxBytes
+	atOnceBlocks = 16
 )
 
 const holdPatience = 2 * time.Second
-
-// Range is a part of a file. It is clipped to the file.
-type Range struct {
-	Offset, Length uint64
-	// FromEnd makes it the file's last Length bytes.
-	FromEnd bool
-}
 
 // Address is a range of a file.
 type Address struct {
@@ -38,6 +29,8 @@ type Address struct {
 	Range
 	// Etag, if set, is what the file's must be.
 	Etag string
+	// Detail is for the S3 door.
+	Detail pb.Detail
 }
 
 // Download is a range of a file at one version. It must be closed.
@@ -51,6 +44,8 @@ type Download struct {
 	ns      *clusterpb.Namespace
 	address Address
 	first   *pb.Located
+	// branch is set if the ref names one. It has no version to hold, or to go on at.
+	branch bool
 	// unhold lets go of what keeps the file from being collected.
 	unhold func()
 	failed bool
@@ -67,11 +62,13 @@ func (g *Gateway) Peek(ctx context.Context, a Address) (*Download, error) {
 }
 
 func (d *Download) find(ctx context.Context, ref string) error {
-	answer, err := d.g.ask(ctx, d.ns, locate(ref, d.address.Path, d.address.Etag, d.address.Range))
+	query := locate(ref, d.address.Path, d.address.Etag, d.address.Range)
+	query.GetLocate().Detail = d.address.Detail
+	answer, err := d.g.askAdmitted(ctx, d.ns, query)
 	if err != nil {
 		return err
 	}
-	d.first = answer.Located
+	d.first, d.branch = answer.Located, answer.Branch
 	d.File, d.At, d.Offset, d.Length = d.first.File, d.first.At, d.first.Offset, d.first.Length
 	return nil
 }
@@ -80,14 +77,14 @@ func (d *Download) find(ctx context.Context, ref string) error {
 // version is held for as long as the reader takes (rule 6).
 func (g *Gateway) Open(ctx context.Context, a Address) (*Download, error) {
 	d, err := g.Peek(ctx, a)
-	if err != nil || len(d.first.Places) <= readWindowBlocks && d.Length <= readWindowBytes {
+	if err != nil || d.fitsAtOnce() {
 		return d, err
 	}
 	if names.IsTransaction(a.Ref) {
 		d.unhold = g.keepAlive(ctx, d.ns, a.Ref, func(error) {})
 		return d, nil
 	}
-	if !d.first.Expires {
+	if !d.first.Expires || d.branch {
 		return d, nil
 	}
 	holdCtx, cancel := context.WithTimeout(ctx, holdPatience)
@@ -113,6 +110,10 @@ func (g *Gateway) Open(ctx context.Context, a Address) (*Download, error) {
 	return d, nil
 }
 
+func (d *Download) fitsAtOnce() bool {
+	return len(d.first.Places) <= atOnceBlocks && d.Length <= atOnceBytes
+}
+
 // Close ends the download's hold, if it has one.
 func (d *Download) Close() { d.unhold() }
 
@@ -123,7 +124,7 @@ func locate(ref, path, etag string, r Range) *pb.Query {
 // again asks for more of the same file. In a transaction it may have been overwritten, which its etag shows.
 func (d *Download) again(r Range) *pb.Query {
 	ref := d.address.Ref
-	if !names.IsTransaction(ref) {
+	if !names.IsTransaction(ref) && !d.branch {
 		ref = names.VersionRef(d.At)
 	}
 	return locate(ref, d.File.Path, d.File.Etag, r)
@@ -165,79 +166,6 @@ func (d *Download) eachPiece(ctx context.Context, visit func(piece) error) error
 		}
 		found = answer.Located
 	}
-}
-
-// fetch is a piece on its way from the stores.
-type fetch struct {
-	data []byte
-	done chan error
-}
-
-// Send writes the range to w. It writes no byte of a block before all that it takes from that block is verified.
-func (d *Download) Send(ctx context.Context, w io.Writer) error {
-	err := d.send(ctx, w)
-	d.failed = err != nil
-	return err
-}
-
-func (d *Download) send(ctx context.Context, w io.Writer) error {
-	if len(d.first.Places) <= 1 {
-		return d.eachPiece(ctx, func(p piece) error { return d.sendAlone(ctx, p, w) })
-	}
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	window := semaphore.NewWeighted(readWindowBytes)
-	fetches := make(chan fetch, readWindowBlocks)
-	var aheadErr error
-	go func() {
-		defer close(fetches)
-		aheadErr = d.eachPiece(ctx, func(p piece) error { return d.startFetch(ctx, p, window, fetches) })
-	}()
-	var err error
-	for f := range fetches {
-		if fetchErr := <-f.done; err == nil {
-			err = fetchErr
-		}
-		if err == nil {
-			_, err = w.Write(f.data)
-		}
-		if err != nil {
-			stop(err)
-		}
-		window.Release(int64(len(f.data)))
-		d.g.buffers.Put(f.data)
-	}
-	if err != nil {
-		return err
-	}
-	return aheadErr
-}
-
-func (d *Download) sendAlone(ctx context.Context, p piece, w io.Writer) error {
-	data, err := borrow(ctx, d.g.buffers, p.bytes)
-	if err != nil {
-		return err
-	}
-	defer d.g.buffers.Put(data)
-	if err := d.read(ctx, p, data); err != nil {
-		return err
-	}
-	_, err = w.Write(data)
-	return err
-}
-
-func (d *Download) startFetch(ctx context.Context, p piece, window *semaphore.Weighted, fetches chan<- fetch) error {
-	if err := window.Acquire(ctx, int64(p.bytes)); err != nil {
-		return err
-	}
-	data, err := borrow(ctx, d.g.buffers, p.bytes)
-	if err != nil {
-		return err
-	}
-	f := fetch{data, make(chan error, 1)}
-	fetches <- f
-	go func() { f.done <- d.read(ctx, p, data) }()
-	return nil
 }
 
 // read fills data with a piece. The place may be out of date, so before it calls a block damaged it looks

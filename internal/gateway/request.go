@@ -5,9 +5,9 @@ import (
 	"crypto/rand"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/namespace"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -18,6 +18,9 @@ const (
 	progressPatience = 5 * time.Second
 	firstPoll        = 10 * time.Millisecond
 	longestPoll      = 200 * time.Millisecond
+	// clockLife spares most requests without an ID, as all of S3's are, a round trip. A clock is then off by no more than this,
+	// which is far less than an ID's birth may be.
+	clockLife = 10 * time.Second
 )
 
 // clock is a namespace's logged time, on which the IDs of the gateway's own requests are born.
@@ -27,8 +30,15 @@ type clock struct {
 }
 
 func (g *Gateway) readClock(ctx context.Context, ns *clusterpb.Namespace) (*clock, error) {
+	if known, ok := g.clocks.Load(ns.Id); ok && time.Since(known.(*clock).heard) < clockLife {
+		return known.(*clock), nil
+	}
 	answer, err := g.ask(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
-	return &clock{ns.Id, answer.GetDescription().GetLoggedMs(), time.Now()}, err
+	c := &clock{ns.Id, answer.GetDescription().GetLoggedMs(), time.Now()}
+	if err == nil {
+		g.clocks.Store(ns.Id, c)
+	}
+	return c, err
 }
 
 func (c *clock) mint() *varvepb.RequestId {
@@ -69,7 +79,7 @@ func (g *Gateway) newRequest(ctx context.Context, ns *clusterpb.Namespace, id *v
 func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result, error) {
 	command.Request = r.id
 	for poll := newPoll(r.askable); ; {
-		result, err := r.g.meta.Propose(ctx, r.ns, command, &r.doubt)
+		result, err := r.g.leases.Propose(ctx, r.ns, command, &r.doubt)
 		if err != nil || !result.Error.GetInProgress() {
 			return result, err
 		}
@@ -102,11 +112,22 @@ func (g *Gateway) decide(ctx context.Context, name string, command *pb.Command) 
 	if err != nil {
 		return nil, err
 	}
+	// What ends a doubt or a transaction is never refused, since it leaves less to do.
+	flow := flowOf(ctx, ns)
+	if command.GetSettle() == nil && command.GetCommitTransaction() == nil {
+		if err := g.commits.Check(flow); err != nil {
+			return nil, err
+		}
+	}
 	r, err := g.newRequest(ctx, ns, command.Request)
 	if err != nil {
 		return nil, err
 	}
-	return r.decide(ctx, command)
+	w := write{began: time.Now(), ns: ns, id: r.id, settle: command.GetSettle() != nil}
+	work := g.commits.Begin(flow)
+	outcome, err := r.decide(ctx, command)
+	work.End(served(err))
+	return outcome, g.records.write(ctx, w, outcome, err)
 }
 
 // Settle returns what the log recorded for a request, after recording it as cancelled if there was nothing.

@@ -12,12 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/consensus"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/namespace"
-	"github.com/tidewater-imaging/varve/internal/store"
-	"github.com/tidewater-imaging/varve/internal/transport/transporttest"
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -106,6 +106,7 @@ func (r *rig) begin(path string, data []byte) *Publish {
 	must(r.t, err)
 	r.t.Cleanup(p.Close)
 	must(r.t, p.Add(putOf(path), Whole{bytes.NewReader(data)}))
+	must(r.t, p.upload.sendBurst())
 	must(r.t, p.upload.window.Acquire(r.t.Context(), uploadWindowBytes))
 	p.upload.window.Release(uploadWindowBytes)
 	return p

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/names"
-	"github.com/tidewater-imaging/varve/internal/namespace"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -18,9 +18,14 @@ import (
 // firstRenewal is within the shortest life that a transaction can have, and beyond most requests' end.
 const firstRenewal = 250 * time.Millisecond
 
-// BeginTransaction opens a transaction, which any gateway can then serve.
+// BeginTransaction opens a transaction or a branch, which any gateway can then serve.
 func (g *Gateway) BeginTransaction(ctx context.Context, r *varvepb.BeginTransactionRequest) (*varvepb.Outcome, error) {
-	begin := &pb.Begin{LifeMs: cmp.Or(r.TtlMs, uint64(g.transactionLife.Milliseconds())), Ref: r.Ref, Author: r.Author, Salt: rand.Uint64()}
+	begin := &pb.Begin{LifeMs: r.TtlMs, Ref: r.Ref, Author: r.Author, Salt: rand.Uint64(), ReserveBytes: r.Bytes, Branch: r.Branch}
+	if r.Branch == "" {
+		begin.LifeMs = cmp.Or(r.TtlMs, uint64(g.transactionLife.Milliseconds()))
+	} else if err := names.CheckSnapshot(r.Namespace, r.Branch); err != nil {
+		return nil, err
+	}
 	if r.ReadOnly {
 		begin.Kind = pb.Transaction_KIND_READ_ONLY
 	}
@@ -32,12 +37,19 @@ func (g *Gateway) CommitTransaction(ctx context.Context, r *varvepb.CommitTransa
 	if err := checkRef(r.Transaction); err != nil {
 		return nil, err
 	}
-	commit := &pb.CommitTransaction{Transaction: r.Transaction, Options: r.Options}
+	commit := &pb.CommitTransaction{Transaction: r.Transaction, Options: logged(ctx, r.Options), OnConflict: r.OnConflict}
 	return g.decide(ctx, r.Namespace, &pb.Command{Request: r.Options.GetRequestId(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
 }
 
 // AbortTransaction ends a transaction, unless it has committed.
 func (g *Gateway) AbortTransaction(ctx context.Context, r *varvepb.TransactionRequest) (*varvepb.AbortTransactionResponse, error) {
+	if names.IsName(r.Transaction) {
+		// A branch's name can be given again, so a late copy of this request must do nothing.
+		command := abortCommand(r.Transaction)
+		command.Request = r.RequestId
+		_, err := g.decide(ctx, r.Namespace, command)
+		return &varvepb.AbortTransactionResponse{}, err
+	}
 	ns, err := g.lookup(ctx, r.Namespace)
 	if err = cmp.Or(err, checkRef(r.Transaction)); err != nil {
 		return nil, err
@@ -59,8 +71,8 @@ func (g *Gateway) AbortTransaction(ctx context.Context, r *varvepb.TransactionRe
 
 // checkRef keeps clients away from spills, whose refs they can see in a listing.
 func checkRef(ref string) error {
-	if !names.IsTransaction(ref) {
-		return errs.New(errs.Invalid, "%.80q is not the ref of a client's transaction", ref)
+	if !names.MayTakeWrites(ref) {
+		return errs.New(errs.Invalid, "%.80q names neither a client's transaction nor a branch", ref)
 	}
 	return nil
 }
@@ -84,8 +96,17 @@ func (g *Gateway) RenewTransaction(ctx context.Context, r *varvepb.TransactionRe
 
 // ListTransactions returns those that are open.
 func (g *Gateway) ListTransactions(ctx context.Context, r *varvepb.ListTransactionsRequest) (*varvepb.ListTransactionsResponse, error) {
-	answer, err := g.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: &pb.ListTransactions{}}})
+	answer, err := g.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: &pb.ListTransactions{Branches: r.Branches}}})
 	return cmp.Or(answer.GetTransactions(), &varvepb.ListTransactionsResponse{}), err
+}
+
+// IsBranch tells a branch's name from any other ref. One that names nothing is not found.
+func (g *Gateway) IsBranch(ctx context.Context, name, ref string) (bool, error) {
+	if !names.IsName(ref) {
+		return false, nil
+	}
+	page, err := g.List(ctx, &varvepb.ListRequest{Namespace: name, Ref: ref, Prefix: "/"})
+	return page.GetBranch(), err
 }
 
 // harmless proposes a command that leaves nobody in doubt, however often it is applied.
@@ -109,8 +130,11 @@ func (g *Gateway) keepAlive(ctx context.Context, ns *clusterpb.Namespace, ref st
 	first := time.AfterFunc(firstRenewal, func() {
 		for ctx.Err() == nil {
 			lease, err := g.renew(ctx, ns, ref)
-			if errs.Is(err, errs.NotFound) {
+			if errs.Is(err, errs.NotFound) || errs.Is(err, errs.Invalid) {
 				ended(err)
+				return
+			}
+			if lease.GetTransaction().GetBranch() {
 				return
 			}
 			pause := firstRenewal

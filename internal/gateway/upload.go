@@ -4,17 +4,21 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/leases"
-	"github.com/tidewater-imaging/varve/internal/namespace"
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/storage/leases"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const (
@@ -23,8 +27,8 @@ const (
 	// One upload has at most this in flight to the stores, counting each pack as at least minPackWeight.
 	uploadWindowBytes = 2 * block.MaxBytes
 	minPackWeight     = uploadWindowBytes / 32
-	// After an upload this large its lease is ended, so that what it did not publish stops counting as staged.
-	retiringBytes = 16 << 20
+	// Packs below a quarter of this wait for others, to share their messages.
+	burstBytes = 1 << 20
 )
 
 // upload cuts a publish's files into blocks, and writes those as packs while more are being read.
@@ -32,20 +36,30 @@ const (
 // Every block begins in the intake buffer, behind the small blocks gathered so far. If it ends there
 // it stays; if it proves large it moves to a pack of its own.
 type upload struct {
-	g          *Gateway
-	ctx        context.Context
-	ns         *clusterpb.Namespace
-	protection string
-	lease      *leases.Lease
-	earlier    []*leases.Lease
+	g    *Gateway
+	ctx  context.Context
+	ns   *clusterpb.Namespace
+	flow admission.Flow
+	to   Destination
+	// settings are those by which the upload began, and cuts its blocks.
+	settings *varvepb.Settings
+	lease    *leases.Lease
+	earlier  []*leases.Lease
+	// own is set if no other upload shares the lease.
+	own bool
 
-	// leftBytes is how much more the sender may send, and sized is set if it said so beforehand.
-	leftBytes, takenBytes int64
-	sized                 bool
+	// leftBytes is how much more the sender may send, and sized is set while the lease has set that aside.
+	leftBytes, writtenBytes int64
+	sized, small            bool
 
-	intake   []byte
-	gathered []*blockpb.Block
-	filled   int
+	shareBytes int64
+	intake     []byte
+	gathered   []*blockpb.Block
+	filled     int
+
+	burst burst
+	// began is set once some bytes have gone into a pack.
+	began bool
 
 	writes     sync.WaitGroup
 	writing    context.Context
@@ -57,8 +71,9 @@ type upload struct {
 	packs []*blockpb.Pack
 }
 
-// beginUpload is where a publish is refused for want of budget or memory, before any of its bytes are taken.
-func (g *Gateway) beginUpload(ctx context.Context, ns *clusterpb.Namespace, protection string, mostBytes int64) (*upload, error) {
+// beginUpload is where a publish is refused for want of memory or staging room, before any of its bytes are taken.
+func (g *Gateway) beginUpload(ctx context.Context, ns *clusterpb.Namespace, to Destination, mostBytes int64) (*upload, error) {
+	protection := to.Protection
 	l, err := g.leases.Acquire(ctx, ns)
 	if err == nil && protection != "" && namespace.CheckProtection(l.Settings, protection) != nil {
 		// The settings came with the lease, and may have changed since.
@@ -70,19 +85,22 @@ func (g *Gateway) beginUpload(ctx context.Context, ns *clusterpb.Namespace, prot
 		return nil, err
 	}
 	u := &upload{
-		g: g, ctx: ctx, ns: ns, protection: protection, lease: l, leftBytes: math.MaxInt64 - 1,
+		g: g, ctx: ctx, ns: ns, flow: flowOf(ctx, ns), to: to, lease: l, settings: l.Settings, leftBytes: unbounded,
 		window: semaphore.NewWeighted(uploadWindowBytes), seen: map[block.Hash]bool{},
 	}
 	u.writing, u.stopWrites = context.WithCancelCause(ctx)
 	if protection != "" {
 		err = namespace.CheckProtection(l.Settings, protection)
 	}
-	if err == nil && mostBytes != UnknownSize {
-		u.leftBytes, u.sized = min(mostBytes, u.leftBytes), true
-		err = u.take(mostBytes)
+	if mostBytes != UnknownSize {
+		u.leftBytes, u.small = min(mostBytes, unbounded), mostBytes <= smallRequestBytes
+	}
+	// Memory comes first, so that no staging room is held by those who wait for it.
+	if err == nil {
+		err = u.takeMemory()
 	}
 	if err == nil {
-		u.intake, err = borrow(ctx, g.intake, int(min(int64(u.gatherBytes()+u.largeBytes()), u.leftBytes+1)))
+		err = u.takeBudget()
 	}
 	if err != nil {
 		u.close()
@@ -91,17 +109,12 @@ func (g *Gateway) beginUpload(ctx context.Context, ns *clusterpb.Namespace, prot
 	return u, nil
 }
 
-func (u *upload) blockBytes() int  { return int(u.lease.Settings.GetBlockSize()) }
+func (u *upload) blockBytes() int  { return int(u.settings.GetBlockSize()) }
 func (u *upload) gatherBytes() int { return min(gatherBytes, u.blockBytes()) }
 func (u *upload) largeBytes() int  { return min(block.LargeBytes, u.blockBytes()) }
 
 func (u *upload) scheme(blockBytes int) *block.Scheme {
-	return block.SchemeFor(u.lease.Settings, u.protection, blockBytes)
-}
-
-func (u *upload) take(bytes int64) error {
-	u.takenBytes += bytes
-	return u.lease.Take(u.ctx, uint64(bytes))
+	return block.SchemeFor(u.lease.Settings, u.to.Protection, blockBytes)
 }
 
 // file reads one file to its end. The hashes of its large blocks are filled in by the next flush.
@@ -165,20 +178,23 @@ func (u *upload) block(content io.Reader, mostBytes int) (b *blockpb.Block, ende
 		return nil, false, err
 	}
 	copy(buffer, start)
-	rest := 0
-	if !ended {
-		rest, ended, err = fill(content, buffer[n:mostBytes])
+	hasher := new(block.Hasher)
+	u.burst.hashers = append(u.burst.hashers, hasher)
+	pace := u.g.newPace()
+	for more := 0; !ended && n < mostBytes; n += more {
+		hasher.Follow(buffer[:n])
+		step := pace.Step(u.writing, min(block.LargeBytes, mostBytes-n))
+		if more, ended, err = fill(content, buffer[n:n+step]); err != nil {
+			return nil, false, err
+		}
 	}
-	if err != nil {
-		u.g.buffers.Put(buffer)
-		return nil, false, err
-	}
-	b = &blockpb.Block{Size: uint32(n + rest)}
-	return b, ended, u.write(buffer[:n+rest], scheme, func(data []byte) []*blockpb.Block {
-		if b.Sha256 = block.Describe(data).Sha256; !u.firstSight(b) {
+	b = &blockpb.Block{Size: uint32(n)}
+	return b, ended, u.write(buffer[:n], scheme, func(data []byte) []*blockpb.Block {
+		described := hasher.Describe(data)
+		if b.Sha256 = described.Sha256; !u.firstSight(b) {
 			return nil
 		}
-		return []*blockpb.Block{b}
+		return []*blockpb.Block{described}
 	})
 }
 
@@ -237,40 +253,86 @@ func (u *upload) writeGathered() error {
 	return u.write(buffer[:size], scheme, func([]byte) []*blockpb.Block { return blocks })
 }
 
-func (u *upload) buffer(scheme *block.Scheme, packBytes int) ([]byte, error) {
-	return borrow(u.ctx, u.g.buffers, block.CodedBytes(scheme, packBytes))
+// burst is packs that lie in one buffer, and are written together.
+type burst struct {
+	buffer []byte
+	used   int
+	packs  []*packs.Unwritten
+	// Each of describe returns its pack's blocks, or none if it need not be stored.
+	describe []func([]byte) []*blockpb.Block
+	hashers  []*block.Hasher
 }
 
-// write stores a pack in the background, and gives its buffer back. describe runs there too, and
-// returns the pack's blocks, or none if it need not be stored.
+func (b *burst) giveBack(to *block.Buffers) {
+	for _, h := range b.hashers {
+		h.Stop()
+	}
+	to.Put(b.buffer)
+}
+
+// buffer returns room for the next pack.
+func (u *upload) buffer(scheme *block.Scheme, packBytes int) (room []byte, err error) {
+	need, b := block.CodedBytes(scheme, packBytes), &u.burst
+	if len(b.buffer)-b.used < need {
+		if err := u.sendBurst(); err != nil {
+			return nil, err
+		}
+		size := need
+		if need < burstBytes/4 {
+			size = min(burstBytes, need+2*int(min(u.leftBytes, burstBytes)))
+		}
+		if b.buffer, err = u.g.borrow(u.ctx, u.g.buffers, size); err != nil {
+			return nil, err
+		}
+	}
+	return b.buffer[b.used:][:need:need], nil
+}
+
+// write makes a pack of what has been put in that room.
 func (u *upload) write(data []byte, scheme *block.Scheme, describe func([]byte) []*blockpb.Block) error {
-	var err error
 	if !u.sized {
-		err = u.take(int64(len(data)))
+		if err := u.take(int64(len(data))); err != nil {
+			return err
+		}
 	}
-	weight := int64(max(len(data), minPackWeight))
-	if err == nil && u.window.Acquire(u.writing, weight) != nil {
-		err = u.failure()
+	u.writtenBytes += int64(len(data))
+	b := &u.burst
+	b.packs = append(b.packs, &packs.Unwritten{Namespace: u.ns.Id, Pack: &blockpb.Pack{Id: u.lease.NextPack(), Scheme: scheme}, Data: data})
+	b.describe, b.used, u.began = append(b.describe, describe), b.used+cap(data), true
+	if len(b.buffer)-b.used < cap(data) {
+		return u.sendBurst()
 	}
-	if err != nil {
-		u.g.buffers.Put(data)
-		return err
+	return nil
+}
+
+// sendBurst hashes and stores its packs in the background, and gives its buffer back.
+func (u *upload) sendBurst() error {
+	b := u.burst
+	if b.buffer == nil {
+		return nil
 	}
-	id := u.lease.NextPack()
+	u.burst = burst{}
+	weight := int64(max(min(b.used, block.MaxBytes), minPackWeight))
+	if u.window.Acquire(u.writing, weight) != nil {
+		b.giveBack(u.g.buffers)
+		return u.failure()
+	}
 	u.writes.Go(func() {
 		defer u.window.Release(weight)
-		defer u.g.buffers.Put(data)
-		pack := &blockpb.Pack{Id: id, Scheme: scheme, Blocks: describe(data)}
-		if len(pack.Blocks) == 0 {
-			return
+		defer b.giveBack(u.g.buffers)
+		for i, p := range b.packs {
+			p.Pack.Blocks = b.describe[i](p.Data)
 		}
-		if err := u.g.packs.Write(u.writing, u.ns.Id, pack, data); err != nil {
+		wanted := slices.DeleteFunc(b.packs, func(p *packs.Unwritten) bool { return len(p.Pack.Blocks) == 0 })
+		if err := u.g.packs.WriteAll(background.WithPace(u.writing, u.g.newPace()), wanted); err != nil {
 			u.stopWrites(err)
 			return
 		}
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		u.packs = append(u.packs, pack)
+		for _, p := range wanted {
+			u.packs = append(u.packs, p.Pack)
+		}
 	})
 	return nil
 }
@@ -285,28 +347,25 @@ func (u *upload) flush() ([]*blockpb.Pack, error) {
 			return nil, err
 		}
 	}
+	if err := u.sendBurst(); err != nil {
+		return nil, err
+	}
 	if u.writes.Wait(); u.writing.Err() != nil {
 		return nil, u.failure()
 	}
-	packs := u.packs
+	stored := u.packs
 	u.packs = nil
 	clear(u.seen)
-	return packs, nil
-}
-
-func (u *upload) dropIntake() {
-	if u.intake != nil {
-		u.g.intake.Put(u.intake)
-		u.intake = nil
-	}
+	return stored, nil
 }
 
 func (u *upload) close() {
 	u.stopWrites(nil)
 	u.writes.Wait()
+	u.burst.giveBack(u.g.buffers)
 	u.dropIntake()
-	if u.takenBytes >= retiringBytes {
-		u.lease.Retire()
+	if !u.own {
+		u.dropBudget()
 	}
 	for _, l := range append(u.earlier, u.lease) {
 		l.Release()

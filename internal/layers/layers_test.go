@@ -20,28 +20,29 @@ func layers() [][]string {
 	return [][]string{
 		{"test/", "internal/layers"},
 		{"cmd/", "lab/processes/rigged"},
-		{"lab/mutants"},
+		{"lab/mutants/"},
 		{"lab/simulation/"},
 		{"lab/"},
 		{"internal/cli"},
-		{"internal/dev"},
+		{"internal/cli/dev"},
 		{"client"},
 		{"internal/node"},
-		{"internal/api"},
-		{"internal/gateway", "internal/fleet", "internal/upkeep", "internal/repair"},
-		{"internal/witness"},
-		{"internal/packs", "internal/leases", "internal/membership", "internal/seating", "internal/audit"},
-		{"internal/meta"},
-		{"internal/namespace", "internal/cluster"},
-		{"internal/consensus"},
-		{"internal/consensus/raftlog"},
-		{"internal/store"},
-		{"internal/transport/transporttest"},
-		{"internal/transport"},
-		{"internal/tables"},
-		{"internal/tables/disktest"},
-		{"internal/block", "internal/names"},
-		{"internal/errs", "internal/fuzztest"},
+		{"internal/doors/api", "internal/doors/console", "internal/doors/s3"},
+		{"internal/doors/access", "internal/doors/lean", "internal/doors/patient"},
+		{"internal/gateway", "internal/fleet/admin", "internal/upkeep/collect", "internal/upkeep/repair"},
+		{"internal/fleet/rollback"},
+		{"internal/storage/packs", "internal/storage/leases", "internal/fleet/membership", "internal/fleet/replicas", "internal/upkeep/audit"},
+		{"internal/metadata/meta"},
+		{"internal/metadata/namespace", "internal/metadata/cluster"},
+		{"internal/metadata/consensus"},
+		{"internal/metadata/consensus/raftlog"},
+		{"internal/storage/store"},
+		{"internal/base/transport/transporttest"},
+		{"internal/base/transport"},
+		{"internal/metadata/tables"},
+		{"internal/metadata/tables/disktest"},
+		{"internal/base/admission", "internal/base/block", "internal/base/cite", "internal/base/names", "internal/base/trust"},
+		{"internal/base/errs", "internal/base/background", "internal/base/build", "internal/base/recycle", "internal/base/fuzztest", "internal/base/trust/trusttest"},
 		{"proto/"},
 	}
 }
@@ -51,10 +52,11 @@ func layers() [][]string {
 // Nor must the audit.
 func only() map[string][]string {
 	return map[string][]string{
-		"client": {"internal/errs", "internal/names", "proto/varvepb"},
-		"lab/":   {"client", "internal/errs", "internal/names", "internal/dev", "proto/"},
-		"internal/audit": {
-			"internal/cluster", "internal/consensus", "internal/store", "internal/transport", "internal/tables", "internal/block", "internal/errs", "proto/",
+		"client": {"internal/base/errs", "internal/base/names", "proto/varvepb"},
+		"lab/":   {"client", "internal/base/errs", "internal/base/names", "internal/base/trust", "internal/cli/dev", "proto/"},
+		"internal/upkeep/audit": {
+			"internal/metadata/cluster", "internal/metadata/consensus", "internal/storage/store", "internal/base/transport", "internal/metadata/tables", "internal/base/block", "internal/base/errs",
+			"internal/base/background", "proto/",
 		},
 	}
 }
@@ -143,15 +145,15 @@ func TestImportsPointDown(t *testing.T) {
 
 func TestImportsThatBreakTheOrderAreCaught(t *testing.T) {
 	for _, c := range [][2]string{
-		{"internal/store", "internal/consensus"},
-		{"internal/namespace", "internal/cluster"},
-		{"client", "internal/block"},
+		{"internal/storage/store", "internal/metadata/consensus"},
+		{"internal/metadata/namespace", "internal/metadata/cluster"},
+		{"client", "internal/base/block"},
 		{"client", "proto/clusterpb"},
 		{"lab/load", "internal/gateway"},
-		{"internal/audit", "internal/namespace"},
+		{"internal/upkeep/audit", "internal/metadata/namespace"},
 		{"cmd/varve", "test"},
-		{"internal/unlisted", "internal/errs"},
-		{"internal/node", "internal/store/unlisted"},
+		{"internal/unlisted", "internal/base/errs"},
+		{"internal/node", "internal/storage/store/unlisted"},
 	} {
 		if checkImport(c[0], c[1]) == nil {
 			t.Errorf("%s may import %s", c[0], c[1])

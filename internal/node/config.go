@@ -10,17 +10,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway"
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/upkeep"
+	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 const (
 	defaultZone                 = "default"
 	defaultReserveBytes         = 1 << 30
-	defaultGatewayMemoryBytes   = 512 << 20
+	defaultGatewayMemoryBytes   = gateway.DefaultMemoryBytes
 	defaultDownAfter            = 10 * time.Second
 	defaultRepairAfter          = 10 * time.Minute
 	defaultReplaceAfter         = time.Minute
@@ -47,14 +47,23 @@ type Config struct {
 	// Join holds the addresses of some other nodes, and may hold this node's too.
 	Join []string
 
+	Security
+
+	// SmallCluster, if not 0, gives a namespace that is created through this node, with no protection, the one that is
+	// suggested for so many stores.
+	SmallCluster int
 	// ReserveBytes of the disk are never given to shards. 0 means 1 GiB.
 	ReserveBytes int64
-	// GatewayMemoryBytes bounds the bytes of files on their way through. 0 means 512 MiB.
+	// GatewayMemoryBytes bounds the bytes of files on their way through. 0 means gateway.DefaultMemoryBytes.
 	GatewayMemoryBytes int64
 	// MaxLogBytes, Tick and LeaseLife are passed on, and 0 means their owners' defaults.
 	MaxLogBytes int64
 	Tick        time.Duration
 	LeaseLife   time.Duration
+	// Beat is how long a busy gateway gathers small publishes; 0 means gateway.DefaultBeat. A leader gathers for half as long.
+	Beat time.Duration
+	// QueueDelay is that of gateway.Config.
+	QueueDelay time.Duration
 	// TransactionLife is how long a transaction may idle unless its client says, and TrashFor how long an erased
 	// shard rests in the trash. 0 means an hour.
 	TransactionLife time.Duration
@@ -85,10 +94,11 @@ func (c Config) withDefaults() (Config, error) {
 	c.GatewayMemoryBytes = cmp.Or(c.GatewayMemoryBytes, defaultGatewayMemoryBytes)
 	c.DownAfter = cmp.Or(c.DownAfter, defaultDownAfter)
 	c.RepairAfter, c.ReplaceAfter = cmp.Or(c.RepairAfter, defaultRepairAfter), cmp.Or(c.ReplaceAfter, defaultReplaceAfter)
-	c.RecodeAfter, c.ScrubEvery = cmp.Or(c.RecodeAfter, upkeep.DefaultRecodeAfter), cmp.Or(c.ScrubEvery, upkeep.DefaultScrubEvery)
+	c.RecodeAfter, c.ScrubEvery = cmp.Or(c.RecodeAfter, collect.DefaultRecodeAfter), cmp.Or(c.ScrubEvery, collect.DefaultScrubEvery)
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, defaultRepairBytesPerSecond)
 	c.HungAfter = cmp.Or(c.HungAfter, defaultHungAfter)
 	c.CompareEvery = cmp.Or(c.CompareEvery, defaultCompareEvery)
+	c.Beat = cmp.Or(c.Beat, gateway.DefaultBeat)
 	c.LeaseLife = cmp.Or(c.LeaseLife, gateway.DefaultLeaseLife)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.FS == nil {
@@ -97,8 +107,8 @@ func (c Config) withDefaults() (Config, error) {
 	switch {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):
 		return c, errs.New(errs.Invalid, "a node needs a directory and an address to listen on")
-	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond) < 0,
-		min(c.Tick, c.LeaseLife, c.TransactionLife, c.TrashFor, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter) < 0:
+	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
+		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.DownAfter < minDownAfter:
 		return c, errs.New(errs.Invalid, "a node cannot be marked down after less than %v", minDownAfter)

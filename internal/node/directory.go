@@ -10,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/membership"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
-// Beside these, a node's directory holds the identity and the map, which belong to membership, and the witness's ledger.
+// Beside these, a node's directory holds its formats, the identity and the map, which belong to membership, and the witness's ledger.
 const (
 	lockFile    = "lock"
 	storeFolder = "store"
@@ -65,7 +65,7 @@ func (n *node) openIdentity() (*membershippb.Identity, error) {
 	const remedy = "put it back, or move the whole directory aside so that the node joins as a new disk"
 	identity, err := membership.LoadIdentity(files, dir)
 	if errors.Is(err, membership.ErrChecksum) {
-		n.unfit = &membership.Unfit{Reason: "both copies of its identity are damaged"}
+		n.rolledBack = &membership.RolledBack{Reason: "both copies of its identity are damaged"}
 		return &membershippb.Identity{}, nil
 	}
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/tables/disktest"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
 func TestReplicasOnADiskWhoseSyncFailedMoveElsewhereAndNothingIsSetAside(t *testing.T) {

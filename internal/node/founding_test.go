@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/membership"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 )
 
 func (s *site) expectInit(p *process, code string) {
@@ -51,7 +51,7 @@ func TestABlankNodeSaysWhatToDoAndIsFoundedOnce(t *testing.T) {
 	var err error
 	s.id, err = s.client(p).Init(t.Context(), client.InitOptions{})
 	must(t, err)
-	_, err = s.client(p).CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
+	_, err = s.client(p).CreateNamespace(t.Context(), "tiles", copiesOn(1))
 	must(t, err)
 	s.expectInit(p, errs.Conflict)
 	_, metrics := s.request("GET", p, "/metrics")

@@ -6,19 +6,26 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"net/netip"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/api"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/repair"
-	"github.com/tidewater-imaging/varve/internal/seating"
-	"github.com/tidewater-imaging/varve/internal/upkeep"
-	"github.com/tidewater-imaging/varve/internal/witness"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/internal/doors/api"
+	"github.com/tidewater-imaging/varve/internal/doors/console"
+	"github.com/tidewater-imaging/varve/internal/doors/lean"
+	"github.com/tidewater-imaging/varve/internal/doors/patient"
+	"github.com/tidewater-imaging/varve/internal/doors/s3"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/replicas"
+	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
+	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -36,7 +43,7 @@ type front struct {
 	newcomer *membership.Newcomer
 	init     http.Handler
 	metrics  http.Handler
-	server   *http.Server
+	server   *lean.Server
 	running  atomic.Pointer[running]
 	// opened is closed once `running` is set.
 	opened chan struct{}
@@ -48,24 +55,30 @@ type front struct {
 
 // running is what a member serves with.
 type running struct {
-	seating *seating.Seating // nil without the meta role
+	manager *replicas.Manager // nil without the meta role
+	server  *meta.Server      // likewise
 	member  *membership.Member
 	parts   membership.Parts
-	upkeep  *upkeep.Upkeep
-	witness *witness.Witness
+	upkeep  *collect.Upkeep
+	witness *rollback.Witness
 	repair  *repair.Repair
-	// api is nil without the gateway role.
-	api http.Handler
+	disks   []*watchedFS
+	guard   *access.Guard
+	// The doors are nil without the gateway role.
+	api, s3, console http.Handler
+	gateway          *gateway.Gateway
+	clusterMetrics   http.Handler
 }
 
 func newFront(newcomer *membership.Newcomer, config Config) *front {
 	f := &front{newcomer: newcomer, opened: make(chan struct{})}
 	f.init = api.Method(f.found)
 	f.metrics = newMetrics(&f.running, config.SharesProcess)
-	f.server = &http.Server{
-		Handler: f, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+	f.server = lean.New(&http.Server{
+		Handler: config.screen(f), ConnContext: trust.WithConn,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
-	}
+	}, "/v1/")
 	return f
 }
 
@@ -94,25 +107,21 @@ func (f *front) open(r *running) {
 func (f *front) stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), stopGrace)
 	defer cancel()
-	if f.server.Shutdown(ctx) != nil {
-		_ = f.server.Close() // It can fail only to close the listener, which Shutdown has done.
-	}
+	f.server.Stop(ctx)
 }
 
 // ServeHTTP routes by hand, since a ServeMux would tidy the paths of files and redirect.
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	running := f.running.Load()
 	switch path := r.URL.Path; {
+	case forS3(r):
+		f.enter(w, r, running, true)
 	case path == "/v1/Init":
 		f.init.ServeHTTP(w, r)
-	case strings.HasPrefix(path, "/v1/"):
-		f.requests.Add(1)
-		defer f.requests.Add(-1)
-		if err := f.checkGateway(running); err != nil {
-			api.WriteError(w, r, err)
-			return
-		}
-		running.api.ServeHTTP(w, r)
+	case path == "/v1/metrics":
+		f.serveClusterMetrics(w, r, running)
+	case strings.HasPrefix(path, "/v1/") || console.Serves(r):
+		f.enter(w, r, running, false)
 	case strings.HasPrefix(path, "/peer/") && running == nil:
 		f.newcomer.ServeHTTP(w, r)
 	case path == membership.GreetPath || path == membership.JoinPath:
@@ -120,15 +129,65 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case strings.HasPrefix(path, "/peer/"):
 		running.parts.Net.ServeHTTP(w, r)
 	case path == "/metrics":
+		patient.LimitLeftovers(w, r)
 		f.metrics.ServeHTTP(w, r)
-	case strings.HasPrefix(path, "/debug/pprof/") && fromLoopback(r):
-		serveProfile(w, r)
+	case path == "/healthz":
+		answerProbe(w, r, nil)
+	case path == "/readyz":
+		answerProbe(w, r, f.checkServing(running))
+	case strings.HasPrefix(path, profilePath):
+		f.serveProfile(w, r, running)
 	default:
+		patient.LimitLeftovers(w, r)
 		http.NotFound(w, r)
 	}
 }
 
+// forS3 gives that door every path but the node's own. Those too are buckets, to a request that is signed as for S3.
+func forS3(r *http.Request) bool {
+	path := r.URL.Path
+	return s3.Signed(r) || !strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(path, "/peer/") &&
+		!strings.HasPrefix(path, profilePath) && !console.Serves(r) && (!openToAll(path) || r.URL.Query().Has("list-type"))
+}
+
+// openToAll are the paths that hold no secret, for scrapers and load balancers that have no key and no TLS.
+func openToAll(path string) bool {
+	return path == "/metrics" || path == "/healthz" || path == "/readyz"
+}
+
+// enter lets a client's request through its door.
+func (f *front) enter(w http.ResponseWriter, r *http.Request, running *running, byS3 bool) {
+	f.requests.Add(1)
+	defer f.requests.Add(-1)
+	switch err := f.checkGateway(running); {
+	case err != nil:
+		refuse(w, r, err)
+	case byS3:
+		running.s3.ServeHTTP(w, r)
+	case console.Serves(r):
+		running.console.ServeHTTP(w, r)
+	default:
+		running.api.ServeHTTP(w, r)
+	}
+}
+
+// refuse answers in the language of the request's door.
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	if forS3(r) {
+		s3.WriteError(w, r, err)
+	} else {
+		api.WriteError(w, r, err)
+	}
+}
+
 func (f *front) checkGateway(running *running) error {
+	if running != nil && running.api == nil {
+		return errs.New(errs.Unavailable, "this node is not a gateway; ask one that is")
+	}
+	return f.checkServing(running)
+}
+
+func (f *front) checkServing(running *running) error {
 	switch blank := running == nil && f.newcomer.Identity().ClusterId == ""; {
 	case blank && f.newcomer.Obstacle() != "":
 		return errs.New(errs.Unavailable, "this node cannot join its cluster yet: %s", f.newcomer.Obstacle())
@@ -139,8 +198,6 @@ func (f *front) checkGateway(running *running) error {
 		return errs.New(errs.Unavailable, "this node is starting")
 	case f.leaving.Load():
 		return errStopping()
-	case running.api == nil:
-		return errs.New(errs.Unavailable, "this node is not a gateway; ask one that is")
 	case running.parts.Maps.Map().Epoch() == 0:
 		return errs.New(errs.Unavailable, "this node has lost its map of the cluster; it needs a member among its --join addresses")
 	}
@@ -164,17 +221,4 @@ func (f *front) found(ctx context.Context, request *varvepb.InitRequest) (*varve
 func fromLoopback(r *http.Request) bool {
 	caller, err := netip.ParseAddrPort(r.RemoteAddr)
 	return err == nil && caller.Addr().IsLoopback()
-}
-
-func serveProfile(w http.ResponseWriter, r *http.Request) {
-	switch strings.TrimPrefix(r.URL.Path, "/debug/pprof/") {
-	case "profile":
-		pprof.Profile(w, r)
-	case "trace":
-		pprof.Trace(w, r)
-	case "symbol":
-		pprof.Symbol(w, r)
-	default:
-		pprof.Index(w, r)
-	}
 }

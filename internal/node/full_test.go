@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/tables/disktest"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
 // sizedFS is a disk of 1 GiB, of which the store's files may use sizeBytes.

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/fuzztest"
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
@@ -63,11 +63,11 @@ func answerTo(c tappedCall) fuzztest.Message {
 		transport.KindConsensus + 8: &consensuspb.Digest{},
 		transport.KindStore:         &storepb.Receipt{}, transport.KindStore + 1: &storepb.Pieces{}, transport.KindStore + 4: &storepb.Listing{},
 		transport.KindStore + 5: &storepb.ManyPieces{}, transport.KindStore + 8: &storepb.Lacking{},
-		transport.KindMeta: &pb.Result{}, transport.KindMeta + 1: &pb.Answer{}, transport.KindMeta + 8: &metapb.Soundness{},
+		transport.KindMeta: &pb.Result{}, transport.KindMeta + 1: &pb.Answer{}, transport.KindFleet + 1: &fleetpb.Report{},
 		transport.KindMembership: &membershippb.Ping{}, transport.KindMembership + 1: &clusterpb.Delta{},
 		transport.KindMembership + 3: &membershippb.Testimony{}, transport.KindUpkeep + 1: &upkeeppb.Moved{},
 		transport.KindWitness: &witnesspb.Memory{}, transport.KindWitness + 2: &witnesspb.Waits{},
-		transport.KindRepair: &repairpb.Outcomes{}, transport.KindFleet: &fleetpb.Seats{},
+		transport.KindRepair: &repairpb.Outcomes{}, transport.KindFleet: &fleetpb.Replicas{},
 	}[c.kind]
 }
 
@@ -79,6 +79,13 @@ func (l *liar) edit(c tappedCall, payload []byte) []byte {
 	answer, reply, s := answerTo(c), &metapb.Reply{}, fuzztest.NewScript(choices, 1+fuzztest.EditBytes)
 	if answer == nil || l.users.Load()&(1<<(c.kind/16)) == 0 || s.Byte()%2 == 0 {
 		return payload
+	}
+	if c.kind == transport.KindStore+1 {
+		// Pieces lies between its length and its bytes.
+		end := 4 + binary.LittleEndian.Uint32(payload)
+		_ = answer.UnmarshalVT(payload[4:end])
+		edited := fuzztest.Encode(fuzztest.Edited(s, answer))
+		return append(append(binary.LittleEndian.AppendUint32(nil, uint32(len(edited))), edited...), payload[end:]...)
 	}
 	if c.kind != transport.KindMeta && c.kind != transport.KindMeta+1 {
 		_ = answer.UnmarshalVT(payload) // A node wrote it.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 	"github.com/tidewater-imaging/varve/proto/witnesspb"
@@ -18,7 +18,7 @@ import (
 func recordIn(file string) fuzztest.Message {
 	return map[string]fuzztest.Message{
 		"identity": &membershippb.Identity{}, "identity.spare": &membershippb.Identity{}, "map": &clusterpb.Delta{},
-		"ledger": &witnesspb.Ledger{}, "stop": &witnesspb.Stop{},
+		"ledger": &witnesspb.Ledger{},
 	}[path.Base(file)]
 }
 
@@ -31,7 +31,7 @@ func FuzzNodeDirectories(f *testing.F) {
 	image := fuzztest.TakeImage(f, first.nodes[0].FS, "/node")
 	maps.DeleteFunc(image, func(_ string, data []byte) bool { return len(data) > 1<<20 }) // The ballast is never read.
 	records := slices.DeleteFunc(image.Files(), func(file string) bool { return recordIn(file) == nil })
-	if len(records) != 7 {
+	if len(records) != 4 {
 		f.Fatalf("the records are %q, among %q", records, image.Files())
 	}
 	f.Add([]byte{}, []byte{})

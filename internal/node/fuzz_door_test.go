@@ -22,15 +22,15 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // send makes a request of a yard's first node, and returns nil if it cannot be put on the wire.
 func (y *yard) send(t *testing.T, head string, body []byte) (*http.Response, []byte) {
 	r, err := http.ReadRequest(bufio.NewReader(strings.NewReader(strings.ReplaceAll(head, "txn-open", y.open) + "\r\nHost: n1\r\n\r\n")))
-	if err != nil || !strings.HasPrefix(r.URL.Path, "/v1/") && r.URL.Path != "/metrics" || len(head)+len(body) > 48<<10 {
+	if err != nil || !strings.HasPrefix(r.URL.Path, "/v1/") && !strings.HasPrefix(r.URL.Path, "/tiles") && r.URL.Path != "/metrics" || len(head)+len(body) > 48<<10 {
 		return nil, nil
 	}
 	r.Header.Del("Expect")
@@ -67,6 +67,7 @@ func (y *yard) judge(t *testing.T, response *http.Response, reply []byte) (uncha
 	succeeded, failure, decode := response.StatusCode/100 == 2, &varvepb.Failure{}, protojson.Unmarshal
 	switch kind := response.Header.Get("Content-Type"); {
 	case succeeded || method == http.MethodHead || strings.HasPrefix(kind, "text/plain"): // The last is from net/http itself.
+	case kind == "application/xml" && response.StatusCode != http.StatusInternalServerError || response.StatusCode == http.StatusNotModified:
 	case kind == varvepb.ContentType:
 		decode = proto.Unmarshal
 		fallthrough
@@ -95,7 +96,7 @@ func (y *yard) judge(t *testing.T, response *http.Response, reply []byte) (uncha
 	return !failure.Error.GetSettled()
 }
 
-// FuzzHTTPRequests sends any route, query, headers and body to a node's door.
+// FuzzHTTPRequests sends any route, query, headers and body to a node's doors.
 func FuzzHTTPRequests(f *testing.F) {
 	for _, head := range []string{
 		"GET /v1/files/tiles/a HTTP/1.1\r\nRange: bytes=4090-4100", "GET /v1/files/tiles@v1/a HTTP/1.1\r\nRange: bytes=-5\r\nIf-Match: \"e\"",
@@ -106,6 +107,18 @@ func FuzzHTTPRequests(f *testing.F) {
 	} {
 		f.Add(head, []byte("body"))
 	}
+	for _, head := range []string{
+		"GET /tiles--s/a?response-expires=0&versionId=v1 HTTP/1.1\r\nRange: bytes=1-2\r\nIf-None-Match: *", "HEAD /tiles/a?partNumber=1 HTTP/1.1",
+		"GET /tiles?list-type=2&prefix=d&delimiter=/&start-after=a&max-keys=1 HTTP/1.1", "GET /tiles?versions&key-marker=a&version-id-marker=v2 HTTP/1.1",
+		"GET /tiles/a?attributes HTTP/1.1\r\nX-Amz-Object-Attributes: ObjectParts", "POST /tiles--txn-open/c?uploads HTTP/1.1\r\nX-Amz-Checksum-Algorithm: CRC32",
+		"PUT /tiles/c HTTP/1.1\r\nX-Amz-Copy-Source: tiles--v1/a?versionId=v1\r\nIf-Match: e", "DELETE /tiles/a?versionId=v1 HTTP/1.1",
+	} {
+		f.Add(head, []byte{})
+	}
+	f.Add("POST /tiles?delete HTTP/1.1", []byte("<Delete><Object><Key>a</Key><ETag>e</ETag></Object></Delete>"))
+	f.Add("POST /tiles/a?uploadId=txn-open HTTP/1.1", []byte("<C><Part><PartNumber>1</PartNumber></Part></C>"))
+	f.Add("PUT /tiles/c HTTP/1.1\r\nX-Amz-Content-Sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER\r\nX-Amz-Decoded-Content-Length: 1\r\nX-Amz-Trailer: x-amz-checksum-crc32",
+		[]byte("1\r\nx\r\n0\r\nx-amz-checksum-crc32:AAAAAA==\r\n\r\n"))
 	f.Add("POST /v1/List HTTP/1.1", []byte(`{"namespace": "tiles", "prefix": "d/", "limit": 5}`))
 	f.Add("POST /v1/Commit HTTP/1.1", []byte(`{"namespace": "tiles", "changes": [{"path": "a", "if_version": 9, "put": {"content": "YQ=="}}]}`))
 	lend := fuzzYard(f)

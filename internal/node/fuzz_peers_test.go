@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/fuzztest"
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -89,19 +89,19 @@ func (s *stranger) storeRequests() []peerRequest {
 	pack.Blocks = []*blockpb.Block{s.place.Block}
 	name, fresh := block.NameOf(s.ns.Id, pack, pack.Shards[0]).Append(nil), block.NameShard(s.ns.Id, id, 0).Append(nil)
 	data := []byte("a shard")
-	sums, get := binary.LittleEndian.AppendUint32(nil, crc32c(crc32c(0, fresh), data)), &storepb.Get{Format: 1, Name: name, Offset: 5, Length: 100}
-	job := &repairpb.Job{Pack: pack, Places: []uint32{0}, Shards: []*blockpb.Shard{{Node: 1, Incarnation: 1, Graft: id}}}
-	load := &upkeeppb.Move_Load{Id: id, Scheme: pack.Scheme, Places: []*blockpb.Place{s.place, s.place.CloneVT()}}
+	sums, get := binary.LittleEndian.AppendUint32(nil, crc32c(crc32c(0, fresh), data)), &storepb.Get{Format: 2, Name: name, Offset: 5, Length: 100}
+	job := &repairpb.Job{Pack: pack, Places: []uint32{0}, Shards: []*blockpb.Shard{{Node: 1, Incarnation: 1, Replacement: id}}}
+	load := &upkeeppb.Move_Load{Namespace: s.ns.Id, Id: id, Scheme: pack.Scheme, Places: []*blockpb.Place{s.place, s.place.CloneVT()}}
 	return []peerRequest{
-		{kind: kind, reach: writes, message: &storepb.Put{Format: 1, Name: fresh, Size: 7, Sums: sums, Data: data}},
+		{kind: kind, reach: writes, message: &storepb.Put{Format: 2, Name: fresh, Size: 7, Sums: sums, Data: data}},
 		{kind: kind + 1, message: get},
-		{kind: kind + 2, reach: writes, message: &storepb.Put{Format: 1, Name: fresh, Size: 7}, body: slices.Concat(sums, data)},
+		{kind: kind + 2, reach: writes, message: &storepb.Put{Format: 2, Name: fresh, Size: 7}, body: slices.Concat(sums, data)},
 		{kind: kind + 3, message: get, body: []byte{}},
-		{kind: kind + 4, message: &storepb.List{Format: 1, Name: name, Limit: 5}},
-		{kind: kind + 5, message: &storepb.GetMany{Format: 1, Gets: []*storepb.Get{get, get}}},
-		{kind: kind + 8, message: &storepb.Lacks{Format: 1, Names: slices.Concat(name, fresh)}},
+		{kind: kind + 4, message: &storepb.List{Format: 2, Name: name, Limit: 5}},
+		{kind: kind + 5, message: &storepb.GetMany{Format: 2, Gets: []*storepb.Get{get, get}}},
+		{kind: kind + 8, message: &storepb.Lacks{Format: 2, Names: slices.Concat(name, fresh)}},
 		{kind: transport.KindUpkeep, reach: governs, message: &upkeeppb.EraseOrder{Format: 1, Names: fresh}},
-		{kind: transport.KindUpkeep + 1, reach: writes, message: &upkeeppb.Move{Format: 1, Namespace: s.ns.Id, Loads: []*upkeeppb.Move_Load{load}}},
+		{kind: transport.KindUpkeep + 1, reach: writes, message: &upkeeppb.Move{Format: 2, Loads: []*upkeeppb.Move_Load{load}}},
 		{kind: transport.KindRepair, reach: writes, message: &repairpb.Batch{Format: 1, Namespace: s.ns.Id, Jobs: []*repairpb.Job{job}}},
 	}
 }
@@ -121,22 +121,23 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindMeta, reach: governs, message: &metapb.Request{Group: group, Body: fuzztest.Encode(advance)}},
 		{kind: transport.KindMeta + 1, message: &metapb.Request{Group: group, Body: fuzztest.Encode(describe)}},
 		{kind: transport.KindMeta + 1, message: &metapb.Request{Group: cluster.RootGroup, Body: fuzztest.Encode(&metapb.MapQuery{Since: 1})}},
-		{kind: transport.KindMeta + 8, message: &metapb.Request{}},
+		{kind: transport.KindFleet + 1, message: &metapb.Request{}},
 		{kind: transport.KindMembership, reach: governs, message: &membershippb.Ping{Epoch: delta.Epoch, Delta: delta}},
 		{kind: transport.KindMembership + 1, message: &membershippb.Ping{Epoch: 1}},
 		{kind: transport.KindMembership + 2, reach: writes, message: doubt},
 		{kind: transport.KindMembership + 3, message: doubt},
 		{kind: transport.KindAudit, message: &metapb.Request{Group: group}, body: []byte{}},
-		{kind: transport.KindWitness, reach: writes, message: &witnesspb.Visit{Mark: &witnesspb.Mark{Run: 5, Count: 1}, Run: 5, Record: true}},
-		{kind: transport.KindWitness + 1, reach: governs, message: &witnesspb.Word{Peer: &witnesspb.Peer{Node: 1}}},
-		{kind: transport.KindWitness + 2, message: &witnesspb.Word{}},
+		{kind: transport.KindWitness, reach: writes, message: &witnesspb.Visit{Mark: &witnesspb.Mark{Run: 5, Count: 1}}},
+		{kind: transport.KindWitness + 1, reach: governs, message: &witnesspb.Peer{Node: 1}},
+		{kind: transport.KindWitness + 2, message: &witnesspb.Peer{}},
+		{kind: transport.KindReplicas, message: &clusterpb.LoadReport{Surge: true, Rates: []*clusterpb.Rate{{Namespace: s.ns.Id, PerSecond: 5000}}}},
 		{kind: transport.KindFleet, message: &metapb.Request{}},
 		{path: membership.GreetPath, reach: governs, message: &membershippb.Greeting{ClusterId: s.m.ClusterID(), Caller: &membershippb.Whereabouts{Node: 2}}},
 		{path: membership.JoinPath, reach: governs, message: &membershippb.Application{ClusterId: s.m.ClusterID(), Join: &clusterpb.Join{Node: newcomer}}},
 	}...)
 }
 
-const peerRequests = 28
+const peerRequests = 29
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -146,6 +146,7 @@ func (y *yard) build(t testing.TB, stripe client.Stripe, names ...string) *yard 
 		}
 	}
 	// Copies that are no stronger than the stripe are re-coded.
+	stripe.Data = max(stripe.Data, 1)
 	settings := client.Settings{BlockSize: 4096, Copies: stripe.Parity + 1, Stripe: stripe}
 	_, err = y.client.CreateNamespace(ctx, "tiles", client.CreateOptions{Settings: settings})
 	check(t, err)

@@ -16,9 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/consensus"
-	"github.com/tidewater-imaging/varve/internal/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -59,6 +59,11 @@ func must(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// copiesOn is a namespace with a copy on each of so many stores.
+func copiesOn(stores uint32) client.CreateOptions {
+	return client.CreateOptions{Settings: client.Settings{Copies: stores, Stripe: client.Stripe{Data: 1, Parity: stores - 1}}}
 }
 
 func blank(name, zone string, join ...string) node.Config {
@@ -176,7 +181,12 @@ func (s *site) found(zones string) []*process {
 	var nodes []*process
 	join := []string{"n1:1", "n2:1"}[:min(2, len(zones))]
 	for i, zone := range zones {
-		nodes = append(nodes, s.start(blank(fmt.Sprint("n", i+1), string(zone), join...)))
+		config := blank(fmt.Sprint("n", i+1), string(zone), join...)
+		config.SmallCluster = len(zones)
+		if len(zones) == 3 {
+			config.SmallCluster = 4 // three copies, with no store to spare
+		}
+		nodes = append(nodes, s.start(config))
 		s.await("the node listens", func() bool { return s.greet(nodes[i], "") != nil })
 	}
 	var err error
@@ -206,7 +216,8 @@ func (s *site) awaitSettled(nodes []*process) {
 
 // byRoot splits nodes into those that hold a replica of the root, and the rest.
 func (s *site) byRoot(nodes []*process) (voters, others []*process) {
-	m := s.mapAt(nodes[0])
+	var m *cluster.Map
+	s.await(nodes[0].Name+" gives its map", func() bool { m = s.mapAt(nodes[0]); return m.Epoch() > 0 })
 	for _, p := range nodes {
 		self := cluster.Peer(m.NodeNamed(p.Name))
 		if slices.ContainsFunc(m.Root(), func(id uint64) bool { return consensus.ReplicaID(id).Peer() == self }) {

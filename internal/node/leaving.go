@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/fleet"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/fleet/admin"
 )
 
 const (
@@ -34,7 +34,7 @@ func (f *front) handOver() {
 	if running := f.running.Load(); running != nil && running.parts.Host != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), handOverGrace)
 		defer cancel()
-		fleet.HandOver(ctx, running.parts.Host)
+		admin.HandOver(ctx, running.parts.Host)
 	}
 }
 

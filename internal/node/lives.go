@@ -8,16 +8,16 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/store"
-	"github.com/tidewater-imaging/varve/internal/witness"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
 )
 
 // maxRenewals keeps a fault that every new incarnation meets again from using up the node's incarnations.
 const maxRenewals = 8
 
-// Run runs a node until ctx ends, and then returns nil once all has been closed. A node whose disk turns out unfit
+// Run runs a node until ctx ends, and then returns nil once all has been closed. A node whose disk turns out rolled back
 // begins a new life, as the next incarnation, without letting go of its directory or its address.
 func Run(ctx context.Context, config Config) (err error) {
 	if config.Listener != nil {
@@ -31,31 +31,36 @@ func Run(ctx context.Context, config Config) (err error) {
 		return cannotStart(err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
+	if err := checkFormats(config); err != nil {
+		return cannotStart(err)
+	}
 	if config.Listener == nil {
 		if config.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", config.Listen); err != nil {
 			return err
 		}
 	}
+	if err := config.secure(); err != nil {
+		return cannotStart(errors.Join(err, config.Listener.Close()))
+	}
 	port := sharePort(config.Listener)
 	defer port.close()
-	var unfit *membership.Unfit
+	var rolledBack *membership.RolledBack
 	for renewals, resumed := 0, false; ; renewals++ {
-		n := &node{Config: config, syncs: &witness.Syncs{FS: config.FS}, unfit: unfit, resumed: resumed}
+		n := &node{Config: config, syncs: &rollback.Syncs{FS: config.FS}, rolledBack: rolledBack, resumed: resumed}
 		n.storeFS, n.metaFS = watchFS(n.syncs), watchFS(n.syncs)
 		n.Listener = port.turn(ctx)
 		err := n.run(ctx)
 		resumed = n.resumable
-		found, renew := errors.AsType[membership.Unfit](err)
-		if (errors.Is(err, meta.ErrSetAside) || errors.Is(err, errDiskBack) || errors.Is(err, witness.ErrRefuted)) && !renew {
-			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen,
-			// and a life that follows a refuted one takes nothing on trust.
-			if unfit, renewals = nil, renewals-1; ctx.Err() != nil {
+		found, renew := errors.AsType[membership.RolledBack](err)
+		if (errors.Is(err, meta.ErrSetAside) || errors.Is(err, errDiskBack)) && !renew {
+			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen.
+			if rolledBack, renewals = nil, renewals-1; ctx.Err() != nil {
 				return nil
 			}
 			continue
 		}
 		if errors.Is(err, store.ErrReopen) && !renew && renewals < maxRenewals {
-			if unfit = nil; ctx.Err() != nil {
+			if rolledBack = nil; ctx.Err() != nil {
 				return nil
 			}
 			continue
@@ -66,7 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 			return err
 		}
-		if unfit = &found; ctx.Err() != nil {
+		if rolledBack = &found; ctx.Err() != nil {
 			return nil
 		}
 	}
@@ -83,9 +88,7 @@ func (n *node) run(ctx context.Context) (err error) {
 			closing = errors.Join(closing, closer())
 		}
 		n.resumable = errors.Is(err, errDiskBack) && closing == nil && n.mayResume()
-		if err = errors.Join(err, closing); err == nil {
-			n.recordStop()
-		}
+		err = errors.Join(err, closing)
 	}()
 	identity, err := n.prepare()
 	if err != nil {

@@ -18,11 +18,11 @@ func TestNodesOnOneMachineShareNoPackAndCannotChangeTheirMachine(t *testing.T) {
 	}
 	s.awaitSettled(nodes)
 	c := s.client(nodes[0])
-	ns, err := c.CreateNamespace(ctx, "tiles", client.CreateOptions{})
-	must(t, err)
-	if stripe := ns.Settings.Stripe; stripe.Data+stripe.Parity != 3 {
-		t.Errorf("three machines got the stripe %v", stripe)
+	if _, err := c.CreateNamespace(ctx, "tiles", copiesOn(4)); client.Code(err) != client.Invalid {
+		t.Fatalf("four copies on three machines: %v", err)
 	}
+	_, err := c.CreateNamespace(ctx, "tiles", copiesOn(3))
+	must(t, err)
 	for i := range 20 {
 		file := client.Address{Namespace: "tiles", Path: fmt.Sprint(i)}
 		_, err := c.Publish(ctx, "tiles", []client.Change{client.Put(file.Path, client.Bytes([]byte(file.Path)))}, client.PublishOptions{})

@@ -10,8 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
@@ -120,7 +119,7 @@ func TestWhileTheRootIsDownARestartedNodeServesFromItsSavedMapOrFetchesIt(t *tes
 		nodes = append(nodes, s.start(config))
 	}
 	s.awaitSettled(nodes)
-	_, err := s.client(nodes[3]).CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
+	_, err := s.client(nodes[3]).CreateNamespace(t.Context(), "tiles", copiesOn(3))
 	must(t, err)
 	s.await("the namespace is known", func() bool { return s.mapAt(nodes[4]).Namespace("tiles") != nil })
 	for _, p := range nodes {
@@ -171,7 +170,8 @@ func TestANodeThatReturnsFromAMoveWhichTheRootNeverRecordedIsDialledAgain(t *tes
 	if standing := membership.NewGreeter(s.dialler(tester)).GreetAll(t.Context(), []string{"n1:1"}, away)[0]; len(standing.GetMoved()) != 2 {
 		t.Fatalf("the move was not noted: %v", standing)
 	}
-	s.awaitSettled([]*process{nodes[0], s.start(nodes[2].Config)})
+	// With n2 back empty, the root has a majority only if n1 reaches n3.
+	s.awaitSettled([]*process{nodes[0], s.start(nodes[2].Config), s.start(blank("n2", "b", "n1:1"))})
 }
 
 func TestTheRootPassesOverANodeThatIsUpButCannotCatchUp(t *testing.T) {

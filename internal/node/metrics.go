@@ -8,8 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/upkeep"
+	"github.com/tidewater-imaging/varve/internal/base/build"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
 )
 
 // newMetrics serves /metrics. Every figure is there from the start, and is 0 while the node lacks what it measures.
@@ -22,7 +23,7 @@ func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handl
 			return 0
 		}
 	}
-	upkept := func(read func(upkeep.Figures) float64) func() float64 {
+	upkept := func(read func(collect.Figures) float64) func() float64 {
 		return func() float64 {
 			if r := current.Load(); r != nil {
 				return read(r.upkeep.Figures())
@@ -36,14 +37,14 @@ func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handl
 	}
 	registry.MustRegister(
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
-			Name: "varve_elections_total", Help: "How often a replica on this node became its group's leader.",
+			Name: "varve_elections_total", Help: "How often a replica on this node became its group's leader, other than by a hand-over.",
 		}, figure(elections)),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "varve_replicas", Help: "Replicas of groups on this node.",
-		}, figure(replicas)),
+		}, figure(replicaCount)),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "varve_replicas_on_probation", Help: "Replicas on this node that take no part in their groups yet, since its disk may be old.",
-		}, figure(onProbation)),
+			Name: "varve_replicas_recovering", Help: "Replicas on this node that take no part in their groups yet, since its disk may be old.",
+		}, figure(inRecovery)),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "varve_map_epoch", Help: "The epoch of this node's map of the cluster.",
 		}, figure(func(p membership.Parts) uint64 { return p.Maps.Map().Epoch() })),
@@ -52,33 +53,51 @@ func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handl
 		}, figure(logBytes)),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_collected_bytes_total", Help: "Bytes of shards that this node has purged from its trash.",
-		}, upkept(func(f upkeep.Figures) float64 { return float64(f.CollectedBytes) })),
+		}, upkept(func(f collect.Figures) float64 { return float64(f.CollectedBytes) })),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_rewritten_bytes_total", Help: "Bytes of blocks that this node has moved to new packs.",
-		}, upkept(func(f upkeep.Figures) float64 { return float64(f.RewrittenBytes) })),
+		}, upkept(func(f collect.Figures) float64 { return float64(f.RewrittenBytes) })),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_recoded_bytes_total", Help: "Bytes of blocks that went from copies to stripes in the namespaces that this node leads.",
-		}, upkept(func(f upkeep.Figures) float64 { return float64(f.RecodedBytes) })),
+		}, upkept(func(f collect.Figures) float64 { return float64(f.RecodedBytes) })),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_scrubbed_bytes_total", Help: "Bytes of shards that this node has read and checked by scrubbing.",
-		}, upkept(func(f upkeep.Figures) float64 { return float64(f.ScrubbedBytes) })),
+		}, upkept(func(f collect.Figures) float64 { return float64(f.ScrubbedBytes) })),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_scrub_passes_total", Help: "Times that scrubbing has reached the last of this node's shards.",
-		}, upkept(func(f upkeep.Figures) float64 { return float64(f.ScrubPasses) })),
+		}, upkept(func(f collect.Figures) float64 { return float64(f.ScrubPasses) })),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "varve_shard_faults_total", Help: "Shards that this node's store has found missing, corrupt or cut short.",
-		}, upkept(func(f upkeep.Figures) float64 { return float64(f.Faults) })),
+		}, upkept(func(f collect.Figures) float64 { return float64(f.Faults) })),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "varve_upkeep_overdue_seconds", Help: "The age of the oldest upkeep that is due on this node and not done.",
-		}, upkept(func(f upkeep.Figures) float64 { return f.Overdue.Seconds() })),
+		}, upkept(func(f collect.Figures) float64 { return f.Overdue.Seconds() })),
 	)
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "varve_build_info", Help: "Always 1, with the build as its label.", ConstLabels: prometheus.Labels{"version": build.Version()},
+	}, func() float64 { return 1 }))
+	registry.MustRegister(collectorFunc(func(to chan<- prometheus.Metric) {
+		if r := current.Load(); r != nil && r.gateway != nil {
+			r.gateway.Collect(to)
+		}
+	}))
 	registry.MustRegister(fleetMetrics(figure)...)
+	registry.MustRegister(costMetrics(current.Load)...)
+	registry.MustRegister(newRefusals(current.Load))
+	registry.MustRegister(tableMetrics(figure)...)
 	registry.MustRegister(repairMetrics(current.Load)...)
-	registry.MustRegister(seatingMetrics(current)...)
+	registry.MustRegister(replicaMetrics(current)...)
 	registry.MustRegister(witnessMetrics(current.Load)...)
 	registry.MustRegister(integrityMetrics(current.Load)...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 }
+
+// collectorFunc describes nothing beforehand, since what it has depends on the moment.
+type collectorFunc func(chan<- prometheus.Metric)
+
+func (collectorFunc) Describe(chan<- *prometheus.Desc) {}
+
+func (collect collectorFunc) Collect(to chan<- prometheus.Metric) { collect(to) }
 
 func elections(p membership.Parts) uint64 {
 	if p.Host == nil {
@@ -94,19 +113,19 @@ func logBytes(p membership.Parts) uint64 {
 	return uint64(p.Host.LogBytes())
 }
 
-func replicas(p membership.Parts) uint64 {
+func replicaCount(p membership.Parts) uint64 {
 	if p.Host == nil {
 		return 0
 	}
 	return uint64(len(p.Host.Groups()))
 }
 
-func onProbation(p membership.Parts) (count uint64) {
+func inRecovery(p membership.Parts) (count uint64) {
 	if p.Host == nil {
 		return 0
 	}
 	for _, group := range p.Host.Groups() {
-		if status, _ := p.Host.Status(group); status.Probation {
+		if status, _ := p.Host.Status(group); status.Recovering {
 			count++
 		}
 	}

@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tidewater-imaging/varve/internal/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 )
 
 func integrityMetrics(current func() *running) []prometheus.Collector {

@@ -10,28 +10,31 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
-	"runtime/debug"
+	"runtime"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewater-imaging/varve/internal/api"
-	"github.com/tidewater-imaging/varve/internal/audit"
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/consensus"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/fleet"
+	"github.com/tidewater-imaging/varve/internal/base/build"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/internal/doors/api"
+	"github.com/tidewater-imaging/varve/internal/doors/console"
+	"github.com/tidewater-imaging/varve/internal/doors/s3"
+	"github.com/tidewater-imaging/varve/internal/fleet/admin"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/replicas"
+	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/gateway"
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/repair"
-	"github.com/tidewater-imaging/varve/internal/seating"
-	"github.com/tidewater-imaging/varve/internal/store"
-	"github.com/tidewater-imaging/varve/internal/tables"
-	"github.com/tidewater-imaging/varve/internal/transport"
-	"github.com/tidewater-imaging/varve/internal/upkeep"
-	"github.com/tidewater-imaging/varve/internal/witness"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
+	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
+	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
+	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -46,17 +49,18 @@ type node struct {
 	members membership.Config
 	store   *store.Store
 	server  *meta.Server
-	seating *seating.Seating
+	manager *replicas.Manager
 	// host is set once the meta role is open. The transport, which is older, reads it.
 	host atomic.Pointer[consensus.Host]
 	// syncs is the FS of the roles.
-	syncs   *witness.Syncs
-	witness *witness.Witness
+	syncs   *rollback.Syncs
+	witness *rollback.Witness
 	// storeFS and metaFS lie over syncs, and tell when a role's disk hangs.
 	storeFS, metaFS *watchedFS
-	// unfit is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
-	unfit   *membership.Unfit
-	newborn bool
+	ballast         []byte
+	// rolledBack is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
+	rolledBack *membership.RolledBack
+	newborn    bool
 	// resumable says that this life's replicas were stopped by a hang and forgot nothing, and resumed that the last one's were.
 	resumable, resumed bool
 	// served says that the life has got as far as serving, and stopping that it ends because it was asked to.
@@ -74,7 +78,7 @@ func (n *node) prepare() (*membershippb.Identity, error) {
 		return nil, err
 	}
 	identity, err := n.openIdentity()
-	if err == nil && n.unfit != nil {
+	if err == nil && n.rolledBack != nil {
 		identity, err = n.successor(identity, address)
 	}
 	if err != nil {
@@ -83,9 +87,7 @@ func (n *node) prepare() (*membershippb.Identity, error) {
 	if err := n.introduce(identity, address); err != nil {
 		return nil, err
 	}
-	if !n.SharesProcess && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(n.memoryLimitBytes())
-	}
+	n.tuneRuntime()
 	// To open a damaged store as a new one would hide the damage from the incarnation that it still belongs to.
 	if identity.Former != nil {
 		return identity, nil
@@ -94,7 +96,7 @@ func (n *node) prepare() (*membershippb.Identity, error) {
 }
 
 func (n *node) memoryLimitBytes() int64 {
-	limit := n.GatewayMemoryBytes + upkeep.MemoryBytes + tables.MemoryBytes + otherMemoryBytes
+	limit := n.GatewayMemoryBytes + collect.MemoryBytes + tables.MemoryBytes + otherMemoryBytes
 	if n.record.Store {
 		limit += repair.MemoryBytes
 	}
@@ -134,8 +136,10 @@ func (n *node) introduce(identity *membershippb.Identity, address string) (err e
 		return err
 	}
 	n.record.Address, n.record.DiskId = address, identity.DiskId
+	n.record.Cores = uint32(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 	n.members = membership.Config{
 		FS: n.FS, Dir: n.Dir, Address: address, Join: n.Join, DownAfter: n.DownAfter, RepairAfter: n.RepairAfter, Dial: n.Dial, Log: n.Log,
+		Cores: n.record.Cores,
 	}
 	return cluster.CheckNode(n.record)
 }
@@ -174,34 +178,46 @@ func (n *node) live(ctx context.Context, front *front) error {
 	if err != nil {
 		return err
 	}
-	n.onClose(n.takeLeave)
 	if parts.Host != nil {
-		n.seating = seating.Start(seating.Config{
-			Self: parts.Net.Self(), Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,
+		n.manager = replicas.Start(replicas.Config{
+			Net: parts.Net, Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,
 		})
-		n.onClose(func() error { n.seating.Close(); return nil })
-		parts.RootSettled = n.seating.RootSettled
+		n.onClose(func() error { n.manager.Close(); return nil })
+		parts.RootSettled = n.manager.RootSettled
 	}
-	running := &running{seating: n.seating, member: membership.NewMember(n.members, parts), parts: parts, witness: n.witness}
-	running.upkeep = upkeep.Start(upkeep.Config{
+	running := &running{manager: n.manager, member: membership.NewMember(n.members, parts), parts: parts, witness: n.witness, server: n.server}
+	running.upkeep = collect.Start(collect.Config{
 		Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, Store: n.store, Server: n.server,
 		LeaseLife: n.LeaseLife, TrashFor: n.TrashFor, RecodeAfter: n.RecodeAfter, ScrubEvery: n.ScrubEvery, Log: n.Log,
 	})
 	n.onClose(func() error { running.upkeep.Close(); return nil })
+	running.disks = []*watchedFS{n.storeFS, n.metaFS}
+	running.guard = access.New(n.authority, parts.Maps, parts.Meta)
 	n.startRepair(running)
 	if n.record.Gateway {
 		door := gateway.New(gateway.Config{
-			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes,
-			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Log: n.Log,
+			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, SmallCluster: n.SmallCluster,
+			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Beat: n.Beat, Cores: int(n.record.Cores), QueueDelay: n.QueueDelay, Log: n.Log,
 		})
 		n.onClose(func() error { door.Close(); return nil })
-		running.api = api.New(door, fleet.New(parts.Net, parts.Maps, parts.Meta), n.Log)
+		running.gateway = door
+		fleet := admin.New(parts.Net, parts.Maps, parts.Meta, n.DownAfter)
+		running.api, running.s3 = api.New(door, fleet, running.guard, n.Log), s3.New(door, running.guard, n.Log)
+		running.console = console.New(running.api, running.guard)
+		running.clusterMetrics = newClusterMetrics(fleet)
 	}
-	fleet.Serve(parts.Net, parts.Host)
+	reporter := newReporter(running)
+	admin.Serve(parts.Net, parts.Host, reporter.report)
 	front.open(running)
 	n.served = true
 	n.Log.Info("serving", "name", identity.Node.Name, "address", n.record.Address, "cluster", identity.ClusterId,
-		"node", identity.Node.Id, "incarnation", identity.Node.Incarnation, "roles", roles(n.record))
+		"node", identity.Node.Id, "incarnation", identity.Node.Incarnation, "roles", roles(n.record), "build", build.Version())
+	return n.runLoops(ctx, identity, running, reporter)
+}
+
+// runLoops does a member's background work until the context ends, or some of it fails.
+func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, running *running, reporter *reporter) error {
+	parts := running.parts
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		// An old copy of a running node's directory must not draw that node's calls to itself.
@@ -214,6 +230,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	})
 	group.Go(func() error { return n.witness.Run(ctx, parts.Host, n.store) })
 	group.Go(func() error { n.discardFormer(ctx, parts.Maps, parts.Net.Self()); return nil })
+	group.Go(func() error { reporter.run(ctx); return nil })
 	group.Go(func() error { return n.watchDisks(ctx) })
 	group.Go(func() error { n.scrubIdentity(ctx, identity); return nil })
 	if n.server != nil {
@@ -244,15 +261,14 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		return parts, err
 	}
 	if n.store != nil {
-		n.store.Hold(!n.newborn)
 		n.store.Serve(parts.Net)
 		parts.FreeBytes, parts.StoreDead = unhung(n.store.FreeBytes), n.store.Dead
 	}
 	if n.record.Meta {
 		server, err := meta.Open(meta.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
-			Tick: n.Tick, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
-			Held: !n.newborn, Unsure: n.witness.Unsure, Excused: n.witness.Excused,
+			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
+			Recovering: !n.newborn && !n.resumed, Directory: n.witness,
 		})
 		if err != nil {
 			return parts, err

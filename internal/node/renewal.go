@@ -10,16 +10,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/consensus"
-	"github.com/tidewater-imaging/varve/internal/errs"
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/transport"
-	"github.com/tidewater-imaging/varve/internal/witness"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
-// A directory that is unfit joins as a blank one does. Nothing in it changes until the root has admitted it, so
+// A directory that is rolled back joins as a blank one does. Nothing in it changes until the root has admitted it, so
 // one that is refused can still be put right by hand. Its replicas are then set aside, and its shards stay.
 
 const (
@@ -28,7 +28,7 @@ const (
 	// keptMeta is for those of a disk that came back after it had been replaced. Its groups may have gone on without
 	// what only it had, so no such folder is ever deleted.
 	keptMeta = metaFolder + ".kept-"
-	// maxSponsors bounds the members from its saved map that an unfit node asks to take it in.
+	// maxSponsors bounds the members from its saved map that a rolled-back node asks to take it in.
 	maxSponsors = 16
 )
 
@@ -45,9 +45,9 @@ func (n *node) successor(former *membershippb.Identity, address string) (*member
 		}
 	}
 	if !slices.ContainsFunc(n.Join, func(other string) bool { return other != address }) {
-		return nil, errs.New(errs.Damaged, "%v; the node would join anew, but knows of no other member to join through", n.unfit)
+		return nil, errs.New(errs.Damaged, "%v; the node would join anew, but knows of no other member to join through", n.rolledBack)
 	}
-	n.Log.Warn("this directory cannot go on as it was, so the node joins as a new incarnation", "because", n.unfit.Reason)
+	n.Log.Warn("this directory cannot go on as it was, so the node joins as a new incarnation", "because", n.rolledBack.Reason)
 	identity := membership.NewIdentity()
 	identity.Former, former.Former = former, nil
 	n.newborn = true
@@ -65,7 +65,7 @@ func (n *node) setAside(identity *membershippb.Identity) error {
 	if err := n.FS.Rename(n.FS.PathJoin(n.Dir, metaFolder), aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := errors.Join(witness.Forget(n.FS, n.Dir), syncDirectory(n.FS, n.Dir)); err != nil {
+	if err := errors.Join(rollback.Forget(n.FS, n.Dir), syncDirectory(n.FS, n.Dir)); err != nil {
 		return err
 	}
 	identity.Former = nil
@@ -76,7 +76,7 @@ func (n *node) setAside(identity *membershippb.Identity) error {
 func (n *node) discardFormer(ctx context.Context, maps *cluster.Cache, self transport.Peer) {
 	names, _ := n.FS.List(n.Dir) // What is missed now is found at the next start.
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, formerMeta) })
-	for changed := maps.Changed(); len(names) > 0 && seatsFormer(maps.Map(), self); changed = maps.Changed() {
+	for changed := maps.Changed(); len(names) > 0 && listsFormer(maps.Map(), self); changed = maps.Changed() {
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -90,11 +90,11 @@ func (n *node) discardFormer(ctx context.Context, maps *cluster.Cache, self tran
 	}
 }
 
-// seatsFormer reports whether a group may still list a replica on an earlier incarnation of this node.
-func seatsFormer(m *cluster.Map, self transport.Peer) bool {
-	for _, seating := range m.Seatings {
-		for _, seat := range seating.Seats {
-			if peer := consensus.ReplicaID(seat.Replica).Peer(); peer.Node == self.Node && peer != self {
+// listsFormer reports whether a group may still list a replica on an earlier incarnation of this node.
+func listsFormer(m *cluster.Map, self transport.Peer) bool {
+	for _, replicaSet := range m.ReplicaSets {
+		for _, replica := range replicaSet.Replicas {
+			if peer := consensus.ReplicaID(replica.Id).Peer(); peer.Node == self.Node && peer != self {
 				return true
 			}
 		}
@@ -102,49 +102,17 @@ func seatsFormer(m *cluster.Map, self transport.Peer) bool {
 	return m.Current(self) == nil
 }
 
-// openWitness comes before the roles serve, since it says whether they may.
+// openWitness comes before the roles serve, since it refuses a disk that is known to be old.
 func (n *node) openWitness(parts membership.Parts) (err error) {
-	var folders []string
-	if n.record.Store {
-		folders = append(folders, n.FS.PathJoin(n.Dir, storeFolder))
-	}
-	if n.record.Meta {
-		folders = append(folders, n.FS.PathJoin(n.Dir, metaFolder))
-	}
-	n.witness, err = witness.Open(witness.Config{
-		FS: n.FS, Dir: n.Dir, Folders: folders, Syncs: n.syncs, Newborn: n.newborn, HasRun: parts.Identity.HasRun, Resumed: n.resumed,
+	n.witness, err = rollback.Open(rollback.Config{
+		FS: n.FS, Dir: n.Dir, Syncs: n.syncs, Newborn: n.newborn, HasRun: parts.Identity.HasRun,
 		Net: parts.Net, Maps: parts.Maps, Addresses: parts.Addresses, Meta: parts.Meta, Dial: n.Dial, Log: n.Log,
 	})
 	return err
 }
 
-// takeLeave chooses the witnesses of a clean stop, while there are links to do it by.
-func (n *node) takeLeave() error {
-	if n.stopping {
-		n.witness.Leave()
-	}
-	return nil
-}
-
-// recordStop comes once nothing more can be written.
-func (n *node) recordStop() {
-	if !n.stopping || n.witness == nil || n.store != nil && n.store.Err() != nil {
-		return
-	}
-	settled, doubted := true, false
-	if n.server != nil {
-		settled, doubted = n.server.Host().Settled(), n.server.Host().Doubted()
-	}
-	if doubted {
-		return
-	}
-	if err := n.witness.RecordStop(settled); err != nil {
-		n.Log.Warn("cannot record the clean stop, so it will count as a crash", "error", err)
-	}
-}
-
 func witnessMetrics(current func() *running) []prometheus.Collector {
-	gauge := func(name, help string, read func(*witness.Witness) uint64) prometheus.Collector {
+	gauge := func(name, help string, read func(*rollback.Witness) uint64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			if r := current(); r != nil {
 				return float64(read(r.witness))
@@ -153,9 +121,7 @@ func witnessMetrics(current func() *running) []prometheus.Collector {
 		})
 	}
 	return []prometheus.Collector{
-		gauge("varve_disk_counter", "The counter by which an old image of this disk would be known.", (*witness.Witness).Count),
-		gauge("varve_disk_counter_witnessed", "The highest value of it that half of this node's watchers have.", (*witness.Witness).Witnessed),
-		gauge("varve_start_standing", "1 if this start is proven to have the node's last disk, 2 if it cannot be, and 0 while it may yet be.",
-			func(w *witness.Witness) uint64 { return uint64(w.Standing()) }),
+		gauge("varve_disk_counter", "The counter by which an old image of this disk would be known.", (*rollback.Witness).Count),
+		gauge("varve_disk_counter_witnessed", "The highest value of it that half of this node's watchers have.", (*rollback.Witness).Witnessed),
 	}
 }

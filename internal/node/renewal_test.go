@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
@@ -34,13 +34,24 @@ func (s *site) rot(p *process, name string) {
 }
 
 // restartWitnessed starts a stopped node, and waits until its watchers would know an image from before.
+// It waits for its replicas too: a group with one voter away and another still recovering rightly stops, which is no caller's subject.
 func (s *site) restartWitnessed(p *process) *process {
 	p = s.start(p.Config)
 	s.await("its watchers know of the start", func() bool {
 		_, metrics := s.request("GET", p, "/metrics")
 		return !strings.Contains(metrics, "\nvarve_disk_counter_witnessed 0\n")
 	})
+	s.awaitRecovered(p)
 	return p
+}
+
+// awaitRecovered is for a node that serves already. Until then the figure is 0 too.
+func (s *site) awaitRecovered(p *process) {
+	s.t.Helper()
+	s.await("the replicas of "+p.Name+" have recovered", func() bool {
+		_, metrics := s.request("GET", p, "/metrics")
+		return strings.Contains(metrics, "\nvarve_replicas_recovering 0\n")
+	})
 }
 
 func (s *site) expectIncarnation(nodes []*process, name string, want uint32) {
@@ -173,7 +184,7 @@ func TestTwoNodesThatFindDamageAtOnceSetTheirReplicasAsideInTurn(t *testing.T) {
 	}
 	s.awaitSettled(nodes)
 	s.expectNamespace(nodes[0], "tiles")
-	generation := s.mapAt(nodes[0]).Namespace("tiles").Seating.Generation
+	generation := s.mapAt(nodes[0]).Namespace("tiles").ReplicaSet.Generation
 	s.partition(func(string, string) bool { return true })
 	for _, p := range nodes[1:] {
 		names, err := p.FS.List("/node/meta/tables")
@@ -190,7 +201,7 @@ func TestTwoNodesThatFindDamageAtOnceSetTheirReplicasAsideInTurn(t *testing.T) {
 	s.await("both have new replicas", func() bool {
 		m := s.mapAt(nodes[0])
 		ns := m.Namespace("tiles")
-		return ns.GetSeating().GetGeneration() >= generation+2 && len(ns.Replicas) == 3 && !slices.ContainsFunc(m.Nodes(), (*clusterpb.Node).GetSettingAside)
+		return ns.GetReplicaSet().GetGeneration() >= generation+2 && len(ns.Replicas) == 3 && !slices.ContainsFunc(m.Nodes(), (*clusterpb.Node).GetSettingAside)
 	})
 	s.expectNamespace(nodes[0], "tiles")
 }
@@ -228,7 +239,7 @@ func TestAnOldDiskThatTheRootCannotSpareWaitsUnchangedAndTheRightOneReturns(t *t
 	config.Roles = []string{"gateway"}
 	gateway := s.start(config)
 	s.awaitSettled(append(nodes[:3:3], gateway))
-	_, err := s.client(gateway).CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
+	_, err := s.client(gateway).CreateNamespace(t.Context(), "tiles", copiesOn(3))
 	must(t, err)
 	must(t, nodes[2].stop())
 	image := s.imageOf(nodes[2])

@@ -3,18 +3,19 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/packs"
-	"github.com/tidewater-imaging/varve/internal/repair"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
 )
 
 // startRepair needs upkeep to be running.
 func (n *node) startRepair(r *running) {
 	config := repair.Config{
 		Net: r.parts.Net, Maps: r.parts.Maps, Meta: r.parts.Meta, Server: n.server, Salvage: r.upkeep.Move,
-		LeaseLife: n.LeaseLife, BytesPerSecond: n.RepairBytesPerSecond, RollEvery: n.ScrubEvery, Log: n.Log,
+		LeaseLife: n.LeaseLife, BytesPerSecond: n.RepairBytesPerSecond, InventoryEvery: n.ScrubEvery, Log: n.Log,
 	}
 	if n.store != nil {
+		config.Moved = r.upkeep.Worked
 		config.Packs = packs.New(r.parts.Net, r.parts.Maps, block.NewBuffers(0))
 	}
 	r.repair = repair.Start(config)

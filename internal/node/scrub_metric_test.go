@@ -26,7 +26,7 @@ func TestTheMetricOfScrubPassesRisesOnceInEachPeriodAndNoFaster(t *testing.T) {
 	var err error
 	s.id, err = s.client(p).Init(t.Context(), client.InitOptions{})
 	must(t, err)
-	_, err = s.client(p).CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
+	_, err = s.client(p).CreateNamespace(t.Context(), "tiles", copiesOn(1))
 	must(t, err)
 	if passes := s.scrubPasses(p); passes != 0 {
 		t.Fatalf("%v passes have ended, though one takes days", passes)

@@ -3,15 +3,17 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/membership"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
-	"github.com/tidewater-imaging/varve/internal/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/witnesspb"
 )
@@ -64,25 +66,7 @@ func newOutageWith(t *testing.T, zones string, downAfter time.Duration) *outage 
 			return strings.Contains(metrics, fmt.Sprintf("\nvarve_replicas %d\n", replicas))
 		})
 	}
-	for _, name := range o.voters {
-		for _, other := range o.voters {
-			o.await("a voter has recorded its fellow's run", func() bool { return other == name || o.lastRun(name, other) != 0 })
-		}
-	}
 	return o
-}
-
-// lastRun returns the run of a node that is on a witness's disk, or 0.
-func (o *outage) lastRun(witness, of string) uint64 {
-	p, ledger := o.nodes[witness], &witnesspb.Ledger{}
-	if membership.LoadRecord(p.FS, p.Dir, "ledger", ledger) != nil {
-		return 0
-	}
-	id := o.mapAt(p).NodeNamed(of).GetId()
-	if i := slices.IndexFunc(ledger.Watched, func(e *witnesspb.Entry) bool { return e.Peer.GetNode() == id }); i >= 0 {
-		return ledger.Watched[i].Run
-	}
-	return 0
 }
 
 func (o *outage) run(configs ...node.Config) {
@@ -148,7 +132,7 @@ func (o *outage) expectNoAnswer(via string) {
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		if ns, err := c.GetNamespace(ctx, "tiles"); err == nil {
-			o.t.Fatalf("after commit %d the namespace answers without the operator's word: %+v", o.head, ns)
+			o.t.Fatalf("after commit %d the namespace answers: %+v", o.head, ns)
 		}
 	}
 }
@@ -171,14 +155,6 @@ func (o *outage) awaitNamedWait(group string) {
 	})
 }
 
-func (o *outage) giveWord() {
-	o.t.Helper()
-	notes, err := o.client(o.nodes[o.voters[1]]).RemoveNode(o.t.Context(), o.voters[0], client.RemoveOptions{})
-	if err != nil || len(notes) != 1 || !strings.Contains(notes[0], "stays") {
-		o.t.Fatalf("the word gives %q, %v", notes, err)
-	}
-}
-
 // lostDisks returns the ways in which a stopped node loses its replicas.
 func lostDisks() map[string]func(*outage, *node.Config) {
 	return map[string]func(*outage, *node.Config){
@@ -193,75 +169,185 @@ func lostDisks() map[string]func(*outage, *node.Config) {
 	}
 }
 
-func TestAClusterThatStoppedCleanlyNeedsNoOperatorToDoWithoutOneDisk(t *testing.T) {
+func TestAClusterThatStoppedOrCrashedNeedsNoOperatorToDoWithoutOneDisk(t *testing.T) {
 	t.Parallel()
-	for name, lose := range lostDisks() {
-		t.Run(name, func(t *testing.T) {
-			o := newOutage(t, "abcab")
-			disks := o.end(false, o.everyone()...)
-			lose(o, &disks[0])
+	for _, zones := range []string{"abc", "abcab"} {
+		for _, crash := range []bool{false, true} {
+			for name, lose := range lostDisks() {
+				t.Run(fmt.Sprint(zones, ", ", name, ", crash ", crash), func(t *testing.T) {
+					o := newOutage(t, zones)
+					disks := o.end(crash, o.everyone()...)
+					lose(o, &disks[0])
+					o.run(disks...)
+					o.commit(o.voters[0])
+					o.create("more", "n1")
+				})
+			}
+		}
+	}
+}
+
+func (o *outage) create(name, via string) {
+	o.t.Helper()
+	_, err := o.client(o.nodes[via]).CreateNamespace(o.t.Context(), name, client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
+	must(o.t, err)
+}
+
+func TestTwoVotersThatCrashedNeedNoOperatorThoughOneComesBackEmpty(t *testing.T) {
+	t.Parallel()
+	for _, zones := range []string{"abc", "abcab"} {
+		t.Run(zones, func(t *testing.T) {
+			o := newOutage(t, zones)
+			disks := o.end(true, o.voters[:2]...)
+			disks[0].FS = disktest.New()
 			o.run(disks...)
 			o.commit(o.voters[0])
-			_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), "more", client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
-			must(t, err)
+			if record := o.mapAt(o.nodes[o.voters[0]]).NodeNamed(o.voters[0]); record.GetIncarnation() != 2 {
+				t.Fatalf("its record is %v", record)
+			}
 		})
 	}
 }
 
-func TestAClusterThatCrashedWaitsForTheOperatorsWordOnALostDiskWhoseNodeStays(t *testing.T) {
-	t.Parallel()
-	for name, lose := range lostDisks() {
-		t.Run(name, func(t *testing.T) {
-			o := newOutage(t, "abcab")
-			disks := o.end(true, o.everyone()...)
-			lose(o, &disks[0])
-			o.run(disks...)
-			o.expectWait("(root)")
-			o.giveWord()
-			o.commit(o.voters[0])
-		})
-	}
-}
-
-func TestACrashedReplicaWaitsForTheWordOnAVoterThatTheRootHasReplaced(t *testing.T) {
-	o := newOutage(t, "abcab")
-	disks := o.end(true, o.voters[:2]...)
-	disks[0].FS = disktest.New()
-	o.run(disks...)
-	o.await("the blank disk is admitted", func() bool { return o.mapAt(o.nodes[o.voters[2]]).NodeNamed(o.voters[0]).GetIncarnation() == 2 })
-	o.expectWait("tiles")
-	o.giveWord()
-	o.commit(o.voters[0])
-	if record := o.mapAt(o.nodes[o.voters[1]]).NodeNamed(o.voters[0]); record.GivenUp != 1 || record.Incarnation != 2 {
-		t.Fatalf("its record is %v", record)
-	}
-}
-
-// The one that was away is the only watcher left, and knows nothing against the image.
-func TestAnOldImageBesideAnUnmountedDiskAndAStaleOneLosesNoCommit(t *testing.T) {
+func TestThreeNodesThatCrashedNeedNoOperatorThoughOneComesBackWithAnOldImage(t *testing.T) {
 	o := newOutage(t, "abc")
-	stale := o.nodes[o.voters[2]]
-	must(t, stale.stop())
+	victim := o.voters[0]
+	old := o.image(victim)
+	o.nodes[victim] = o.restartWitnessed(&process{Config: o.end(true, victim)[0]})
+	o.await("both watchers know of the run", func() bool { return o.watchersKnow(victim) })
+	o.commit(victim)
+	disks := o.end(true, o.everyone()...)
+	disks[0] = old
+	o.run(disks...)
+	o.commit(victim)
+	o.await("it is a new incarnation", func() bool { return o.mapAt(o.nodes[victim]).NodeNamed(victim).GetIncarnation() == 2 })
+}
+
+// The node is a member again, so it no longer asks to join, and only its own map says that its old disk is lost.
+func TestACrashRightAfterAnEmptyDiskWasAdmittedNeedsNoOperator(t *testing.T) {
+	o := newOutage(t, "abc")
+	victim := o.end(true, o.voters[0])[0]
+	for _, name := range o.voters[1:] {
+		o.nodes[name].FS.(*disktest.FS).SetHook(func(_ disktest.Op, path string) error {
+			if strings.HasPrefix(path, "/node/map") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	victim.FS = disktest.New()
+	o.run(victim)
+	o.await("it is admitted", func() bool {
+		return membership.LoadMap(victim.FS, victim.Dir, "", slog.Default()).Map().NodeNamed(victim.Name).GetIncarnation() == 2 &&
+			o.greet(o.nodes[victim.Name], "").GetClusterId() != ""
+	})
+	disks := o.end(true, o.everyone()...)
+	for _, disk := range disks[1:] {
+		if membership.LoadMap(disk.FS, disk.Dir, "", slog.Default()).Map().NodeNamed(victim.Name).GetIncarnation() != 1 {
+			t.Fatalf("%s has saved the admission", disk.Name)
+		}
+	}
+	o.run(disks...)
+	o.commit(victim.Name)
+	o.create("more", victim.Name)
+}
+
+func TestTheRootNeedsNoOperatorToDoWithoutTwoDisksOfFive(t *testing.T) {
+	o := newOutage(t, "abcab")
+	disks := o.end(true, o.everyone()...)
+	disks[0].FS, diskOf(disks, o.nonVoters()[0]).FS = disktest.New(), disktest.New()
+	for i := range disks {
+		disks[i].Join = []string{o.voters[1] + ":1"}
+	}
+	o.run(disks...)
 	o.commit(o.voters[0])
+}
+
+// The first removal fails, since the root waits for another node too. Its node then turns out to be alive.
+func TestARemovalThatFailedDoesNotLetTheRootDoWithoutANodeThatHasComeBack(t *testing.T) {
+	o := newOutage(t, "abcab")
+	disks := o.end(true, o.everyone()...)
+	back, gone := disks[0], *diskOf(disks, o.nonVoters()[0])
+	o.run(slices.DeleteFunc(disks, func(disk node.Config) bool { return disk.Name == back.Name || disk.Name == gone.Name })...)
+	o.awaitNamedWait("tiles")
+	c := o.client(o.nodes[o.voters[1]])
+	remove := func(name string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := c.RemoveNode(ctx, name, client.RemoveOptions{Force: true})
+		return err
+	}
+	if remove(back.Name) == nil {
+		t.Fatal("the root has not waited for the other node")
+	}
+	o.run(back)
+	o.expectNamespace(o.nodes[o.voters[1]], "tiles")
+	o.await("every voter of the root has heard from it", func() bool {
+		status, _ := o.client(o.nodes[back.Name]).Status(t.Context())
+		return len(status.Problems) > 0 && !strings.Contains(fmt.Sprint(status.Problems), "node rm "+back.Name)
+	})
+	o.cutOff(back.Name)
+	if remove(gone.Name) == nil {
+		t.Fatalf("the root has gone on without %s, which is only cut off", back.Name)
+	}
+	o.heal()
+	o.await("the node that is gone is removed", func() bool {
+		_ = remove(gone.Name)
+		record := o.mapAt(o.nodes[o.voters[1]]).NodeNamed(gone.Name)
+		return record == nil || record.Removed
+	})
+}
+
+func TestTheOneDiskThatIsLeftOfThreeWaitsAndGoesOnWhenAnotherIsMounted(t *testing.T) {
+	o := newOutage(t, "abc")
+	stale := o.end(false, o.voters[2])[0]
+	o.commit(o.voters[0])
+	right := o.end(true, o.voters[:2]...)
+	unmounted, wiped := right[0], right[1]
+	unmounted.FS, wiped.FS = disktest.New(), disktest.New()
+	o.run(unmounted, wiped, stale)
+	o.expectNoAnswer(stale.Name)
+	o.end(true, unmounted.Name)
+	o.run(right[0])
+	o.commit(stale.Name)
+}
+
+// The one that was away is the only watcher left. It knows of a later run than the image's, and says so in time.
+func TestAnOldImageThatIsFoundOutBesideAnUnmountedDiskAndAStaleOneLosesNoCommit(t *testing.T) {
+	o := newOutage(t, "abc")
 	old := o.image(o.voters[1])
+	o.nodes[old.Name] = o.restartWitnessed(&process{Config: o.end(true, old.Name)[0]})
+	o.await("both watchers know of the run", func() bool { return o.watchersKnow(old.Name) })
+	stale := o.end(false, o.voters[2])[0]
 	o.commit(o.voters[0])
 	right := o.end(true, o.voters[:2]...)
 	unmounted := right[0]
 	unmounted.FS = disktest.New()
-	o.run(unmounted, old, o.end(true, stale.Name)[0])
-	o.expectWait("tiles")
-
-	// The volume is mounted, and the disk that is truly lost is given up.
-	o.end(true, o.voters[:2]...)
-	old.FS = disktest.New()
-	o.run(right[0], old)
-	o.voters[0], o.voters[1] = o.voters[1], o.voters[0]
-	o.expectWait("tiles")
-	o.giveWord()
-	o.commit(o.voters[0])
+	o.run(unmounted, old, stale)
+	o.expectNoAnswer(stale.Name)
+	o.end(true, unmounted.Name)
+	o.run(right[0])
+	o.commit(stale.Name)
 }
 
-func TestADeadNodeIsRemovedThoughAGroupWaitsForItsEarlierDisk(t *testing.T) {
+// watchersKnow reports whether every other node has this one's present run on its disk.
+func (o *outage) watchersKnow(name string) bool {
+	ledgerOf := func(p *process) *witnesspb.Ledger {
+		ledger := &witnesspb.Ledger{}
+		_ = membership.LoadRecord(p.FS, p.Dir, "ledger", ledger) // It is being replaced, and is read again.
+		return ledger
+	}
+	runs := ledgerOf(o.nodes[name]).Runs
+	for other, p := range o.nodes {
+		knows := func(e *witnesspb.Entry) bool { return len(runs) > 0 && e.Mark.GetRun() == runs[len(runs)-1].Run }
+		if other != name && !slices.ContainsFunc(ledgerOf(p).Watched, knows) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestADeadNodeIsRemovedAfterItsEarlierDiskWasLost(t *testing.T) {
 	o := newOutage(t, "abcab")
 	name, disks := o.voters[0], o.end(true, o.voters[:2]...)
 	disks[0].FS = disktest.New()
@@ -270,13 +356,9 @@ func TestADeadNodeIsRemovedThoughAGroupWaitsForItsEarlierDisk(t *testing.T) {
 	o.await("the blank disk is admitted", func() bool { return record().GetIncarnation() == 2 })
 	o.end(true, name)
 	o.await("it is marked down", func() bool { return record().GetDown() })
-	o.awaitNamedWait("tiles")
 	o.await("it is removed", func() bool {
 		_, _ = o.client(o.nodes[o.voters[1]]).RemoveNode(t.Context(), name, client.RemoveOptions{})
 		return record() == nil || record().GetRemoved()
 	})
-	o.await("the namespace answers", func() bool {
-		_, err := o.client(o.nodes[o.voters[1]]).GetNamespace(t.Context(), "tiles")
-		return err == nil
-	})
+	o.expectNamespace(o.nodes[o.voters[1]], "tiles")
 }

@@ -14,6 +14,7 @@ type watchedFS struct {
 	vfs.FS
 	// failed says that a sync, or a call that had hung, has ended with an error.
 	failed atomic.Bool
+	syncs  atomic.Uint64
 
 	mu    sync.Mutex
 	ticks uint64
@@ -52,6 +53,7 @@ func (w *watchedFS) do(call func() error) (err error) {
 }
 
 func (w *watchedFS) sync(call func() error) error {
+	w.syncs.Add(1)
 	return w.do(func() error {
 		err := call()
 		if err != nil {

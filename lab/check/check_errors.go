@@ -21,7 +21,9 @@ func (c *checker) checkErrors() {
 			if c.verdict.Counts["all calls"]++; call.isAnswered() {
 				c.verdict.Counts["all calls answered"]++
 			}
-			c.count("answered " + call.Code)
+			if c.count("answered " + call.Code); call.S3 && call.Code == CodeOK {
+				c.count("S3 " + call.Kind + "s")
+			}
 		}
 		if !c.mayAnswer(call) {
 			c.breach(trueErrors, "nothing that was done calls for this answer", call)

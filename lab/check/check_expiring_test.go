@@ -86,6 +86,26 @@ func (s *sequel) landed(begin *Call) {
 	s.ledger.Files = append(s.ledger.Files, File{Path: fmt.Sprint(ledgerFolder, begin.Write), Version: s.Head})
 }
 
+// resolved says that the loser chose a side and made a version 5, in which this file was then read.
+func (s *sequel) resolved(side string, file File, content Content) {
+	s.lost.Version, s.lost.Files = 3, []File{{Path: "c", Version: 3}}
+	s.write(Write{In: s.losing.Write, End: endCommit, OnConflict: side}, Call{Code: CodeOK, Version: 5})
+	s.landed(s.losing)
+	for kept, content := range map[File]Content{{"a", 3, 20}: {2, 20}, {"b", 2, 30}: {3, 30}, {"c", 3, 10}: {1, 10}} {
+		s.read(Call{Final: true, Pin: 4, Version: 4}, kept, content)
+	}
+	s.read(Call{Final: true, Pin: 5, Version: 5}, file, content)
+}
+
+func TestATrueRecordOfAResolvedConflictPasses(t *testing.T) {
+	ours, theirs := newSequel(), newSequel()
+	ours.resolved("ours", File{"c", 5, 20}, Content{2, 20})
+	theirs.resolved("theirs", File{"c", 3, 10}, Content{1, 10})
+	for _, breach := range slices.Concat(Check(ours.record, nil).Breaches, Check(theirs.record, nil).Breaches) {
+		t.Error(breach)
+	}
+}
+
 // put returns the one change that begin made.
 func (s *sequel) put(begin *Call) *Change { return &s.Writes[begin.Write+1].Changes[0] }
 
@@ -116,7 +136,25 @@ func doctoredTransactions() map[string]doctoredSequel {
 			*s.put(s.losing), s.lost.Code = Change{Path: sheafFolder}, codeLost
 			s.landed(s.losing)
 		}},
-		"a transaction loses to no one":       {firstCommitter, func(s *sequel) { s.put(s.losing).Path = "h" }},
+		"a transaction loses to no one": {firstCommitter, func(s *sequel) { s.put(s.losing).Path = "h" }},
+		"theirs overwrites a commit":    {wholeCommits, func(s *sequel) { s.resolved("theirs", File{"c", 5, 20}, Content{2, 20}) }},
+		"ours leaves a commit's file":   {wholeCommits, func(s *sequel) { s.resolved("ours", File{"c", 3, 10}, Content{1, 10}) }},
+		"ours meets a conflict":         {firstCommitter, func(s *sequel) { s.Writes[s.lost.Write].OnConflict = "ours" }},
+		"a conflict lists a path that nobody contests": {firstCommitter, func(s *sequel) {
+			s.resolved("ours", File{"c", 5, 20}, Content{2, 20})
+			s.lost.Files = []File{{Path: "b", Version: 2}}
+		}},
+		"a commit that is told of a conflict has made the version that its repeat claims": {endedIsFinal, func(s *sequel) {
+			s.resolved("ours", File{"c", 5, 20}, Content{2, 20})
+			s.lost.Version, s.lost.Files = 5, []File{{Path: "c", Version: 5}}
+		}},
+		"a transaction that is said to be gone resolves a conflict": {endedIsFinal, func(s *sequel) {
+			s.resolved("ours", File{"c", 5, 20}, Content{2, 20})
+			s.lost.Code = "not_found"
+		}},
+		"a branch expires": {held, func(s *sequel) {
+			*s.Writes[s.idle.Write] = Write{ID: s.idle.Write, Ledger: true, TTL: endless, Branch: s.idle.Ref}
+		}},
 		"a loser appears":                     {endedIsFinal, func(s *sequel) { s.landed(s.losing) }},
 		"an expired transaction appears":      {endedIsFinal, func(s *sequel) { s.landed(s.idle) }},
 		"an aborted transaction appears":      {endedIsFinal, func(s *sequel) { s.landed(s.aborted) }},
@@ -127,10 +165,14 @@ func doctoredTransactions() map[string]doctoredSequel {
 		"a transaction expires early":         {held, func(s *sequel) { s.Writes[s.idle.Write].TTL = time.Minute }},
 		"a transaction loses its own write":   {held, func(s *sequel) { s.own.Code = "not_found" }},
 		"a large put meets a conflict":        {trueErrors, func(s *sequel) { s.write(*s.Writes[s.large.Write], Call{Code: "conflict", Version: 4}) }},
-		"a sheaf's file has another's bytes":  {rightBytes, func(s *sequel) { s.lastRead.Member++ }},
-		"a commit is applied twice":           {gapless, func(s *sequel) { s.ledger.Files = slices.Delete(s.ledger.Files, 1, 2) }},
-		"a write that lacked bytes appears":   {refusedIsFinal, func(s *sequel) { s.ledger.Files[1].Path = fmt.Sprint(ledgerFolder, s.skipped.Write) }},
-		"the Go client gives up on a skip":    {trueErrors, func(s *sequel) { s.skipped.Gateway = "" }},
+		"a large deletion loses to a commit beside it": {trueErrors, func(s *sequel) {
+			lost := s.write(Write{Changes: []Change{{Path: s.Writes[s.large.Write].Changes[0].Path}}}, Call{Code: "conflict", Version: 4})
+			lost.Start = s.large.Start
+		}},
+		"a sheaf's file has another's bytes": {rightBytes, func(s *sequel) { s.lastRead.Member++ }},
+		"a commit is applied twice":          {gapless, func(s *sequel) { s.ledger.Files = slices.Delete(s.ledger.Files, 1, 2) }},
+		"a write that lacked bytes appears":  {refusedIsFinal, func(s *sequel) { s.ledger.Files[1].Path = fmt.Sprint(ledgerFolder, s.skipped.Write) }},
+		"the Go client gives up on a skip":   {trueErrors, func(s *sequel) { s.skipped.Gateway = "" }},
 	}
 }
 

@@ -159,7 +159,12 @@ func (c *checker) checkWaits() {
 		c.breach(replicasAgree, "replicas had different digests", c.record.LoadEnded, work)
 	}
 	c.add(ShardsRepaired, int(work[MetricRepaired]))
-	c.add(KiBRecoded, int(work[MetricRecoded])>>10)
+	// A node that loses power takes along what it has counted since it was last asked.
+	seenRecoded := 0
+	for _, h := range c.record.Namespaces {
+		seenRecoded += h.bytesSeenRecoded()
+	}
+	c.add(KiBRecoded, max(int(work[MetricRecoded]), seenRecoded)>>10)
 	c.add(KiBCollected, int(work[metricCollected])>>10)
 	c.add("work: replicas promoted", int(work[MetricPromoted]))
 	c.add("work: digests agreed", int(work[MetricAgreements]))

@@ -91,7 +91,7 @@ func (c *checker) checkEmptied(harm *Harm, since time.Duration) {
 
 func (c *checker) checkWait(fault Fault) {
 	awaited := fault.Awaited
-	if !fault.AllStopped {
+	if awaited == "" {
 		awaited = fault.Harm.Gone[0]
 	}
 	for _, survey := range c.record.Surveys {
@@ -158,6 +158,36 @@ func (c *checker) checkLayouts(h *History) {
 // StillCopies reports whether a namespace that keeps all its small files as `auto` takes more than 1.6 times their size.
 func (h *History) StillCopies(usage *Usage) bool {
 	return h.Protection == "auto" && !h.expires() && 10*usage.RawBytes > 16*usage.StoredBytes
+}
+
+// bytesSeenRecoded adds up the blocks that one stat showed as copies, and a later stat of the same file as a stripe. Where no write
+// asks for a protection of its own, only re-coding does that. Each size counts once, since files may share a block.
+func (h *History) bytesSeenRecoded() (bytes int) {
+	if h.Protection != "auto" || slices.ContainsFunc(h.Writes, func(w *Write) bool { return w != nil && w.Protection != "" }) {
+		return 0
+	}
+	type place struct {
+		file  File
+		block int
+	}
+	copiesAt, counted := map[place]time.Duration{}, map[int64]bool{}
+	for _, call := range h.Calls {
+		for i, block := range call.Blocks {
+			// A transaction's files have no version yet, and so can change.
+			if len(call.Files) != 1 || call.Files[0].Version == 0 {
+				continue
+			}
+			at := place{call.Files[0], i}
+			since, seen := copiesAt[at]
+			switch {
+			case !seen && strings.HasSuffix(block.Protection, "x"):
+				copiesAt[at] = call.End
+			case seen && since < call.Start && strings.Contains(block.Protection, "+") && !counted[block.Size]:
+				bytes, counted[block.Size] = bytes+int(block.Size), true
+			}
+		}
+	}
+	return bytes
 }
 
 func (c *checker) checkRecoded(h *History) {

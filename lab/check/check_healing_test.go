@@ -72,6 +72,32 @@ func TestATrueRecordOfHealingPassesButIsTooSmallToConclude(t *testing.T) {
 	}
 }
 
+func TestOnlyABlockThatWasSeenAsCopiesAndThenAsAStripeCountsAsRecoded(t *testing.T) {
+	stat := func(second time.Duration, path string, version uint64, protection string) *Call {
+		at := second * time.Second
+		return &Call{Start: at, End: at + time.Second, Files: []File{{path, version, 10}}, Blocks: []Block{{Size: 10, Protection: protection}}}
+	}
+	copies, stripe := stat(1, "a", 1, "3x"), stat(3, "a", 1, "6+3")
+	for name, c := range map[string]struct {
+		calls  []*Call
+		writes []*Write
+		bytes  int
+	}{
+		"it was re-coded":        {calls: []*Call{copies, stripe}, bytes: 10},
+		"two files share it":     {calls: []*Call{copies, stat(1, "b", 2, "3x"), stripe, stripe, stat(3, "b", 2, "6+3")}, bytes: 10},
+		"it stays copies":        {calls: []*Call{copies, stat(3, "a", 1, "3x")}},
+		"it was always a stripe": {calls: []*Call{stat(1, "a", 1, "6+3"), stripe}},
+		"it was overwritten":     {calls: []*Call{copies, stat(3, "a", 2, "6+3")}},
+		"the stats overlap":      {calls: []*Call{copies, stat(1, "a", 1, "6+3")}},
+		"it is not committed":    {calls: []*Call{stat(1, "a", 0, "3x"), stat(3, "a", 0, "6+3")}},
+		"a write asked for more": {calls: []*Call{copies, stripe}, writes: []*Write{{Protection: "erasure"}}},
+	} {
+		if got := (&History{Protection: "auto", Calls: c.calls, Writes: c.writes}).bytesSeenRecoded(); got != c.bytes {
+			t.Errorf("%s: %d bytes count, and not %d", name, got, c.bytes)
+		}
+	}
+}
+
 type doctoredRecovery struct {
 	promise string
 	doctor  func(*recovery)
@@ -91,7 +117,7 @@ func doctoredHealings() map[string]doctoredRecovery {
 		"a group keeps a dead voter":          func(r *recovery) { r.whole.Groups[r.Name][0] = "n1" },
 		"a group has two voters on a node":    func(r *recovery) { r.whole.Groups[r.Name][0] = "n3" },
 		"the root stays short":                func(r *recovery) { r.whole.Groups[RootName] = r.whole.Groups[RootName][1:] },
-		"a replica stays on probation":        func(r *recovery) { r.whole.Metrics["n2"][MetricProbation] = 1 },
+		"a replica stays in recovery":         func(r *recovery) { r.whole.Metrics["n2"][MetricRecovering] = 1 },
 		"a running node stays down":           func(r *recovery) { r.whole.Status.Nodes[9].Up = false },
 		"it heals too late":                   func(r *recovery) { r.harm.Ended = r.whole.Start - HealBound - 1 },
 	} {

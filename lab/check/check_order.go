@@ -44,7 +44,7 @@ func (c *checker) checkOrder() {
 				s.version++
 			}
 			if s.version > c.Head {
-				c.breach(linearizable, "not_found is true of no version since one that had been seen", s.call, newest.call)
+				c.breach(linearizable, s.call.Code+" is true of no version since one that had been seen", s.call, newest.call)
 				continue
 			}
 		}

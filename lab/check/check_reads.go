@@ -84,6 +84,9 @@ func (c *checker) checkAnswer(call *Call, at tree, promise string) {
 	var want []File
 	for _, path := range paths {
 		if file, ok := at[path]; ok {
+			if call.S3 && call.Kind == kindList {
+				file.version = 0
+			}
 			want = append(want, File{path, file.version, file.content.Size})
 		}
 	}

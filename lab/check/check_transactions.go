@@ -14,9 +14,11 @@ import (
 type transaction struct {
 	begin, commit *Write
 	base          uint64
-	staged        []*Write
-	aborts        attempts
-	reads         []*Call
+	// lost is the commit before that one, if that resolves its conflict.
+	lost   *Write
+	staged []*Write
+	aborts attempts
+	reads  []*Call
 	// uses are the starts of the calls that succeeded in it. Each renewed it, at that time or later.
 	uses []time.Duration
 }
@@ -30,7 +32,7 @@ func (c *checker) gatherTransactions() {
 			c.transactions[id] = &transaction{begin: w, base: ack.Version, uses: []time.Duration{calls[0].Start}}
 		case w.In == 0 || len(calls) == 0:
 		case w.End == endCommit:
-			txn.commit = w
+			txn.lost, txn.commit = txn.commit, w
 		case w.End == endAbort:
 			txn.aborts = append(txn.aborts, calls...)
 		default:
@@ -67,7 +69,7 @@ func (c *checker) view(txn *transaction, at time.Duration) tree {
 	return view
 }
 
-// land returns the tree that the transaction makes of the newest, and requires that it was the first committer.
+// land returns the tree that the transaction makes of the newest, and requires that it was the first committer, unless it chose a side.
 func (c *checker) land(txn *transaction, version uint64) tree {
 	view, after := c.view(txn, never), maps.Clone(c.model[version-1])
 	var claims []string
@@ -92,6 +94,10 @@ func (c *checker) land(txn *transaction, version uint64) tree {
 			}
 		}
 	}
+	if txn.commit.OnConflict != "" {
+		c.resolve(txn, after, version)
+		return after
+	}
 	for between := txn.base + 1; between < version; between++ {
 		if overlap(claims, changed(c.model[between-1], c.model[between])) {
 			c.breach(firstCommitter, fmt.Sprintf("a transaction from version %d made %d, although %d had changed its paths", txn.base, version, between),
@@ -100,6 +106,29 @@ func (c *checker) land(txn *transaction, version uint64) tree {
 		}
 	}
 	return after
+}
+
+// resolve gives each contested path what the transaction saw there, or for theirs what the version before had.
+func (c *checker) resolve(txn *transaction, after tree, version uint64) {
+	winner, touched := c.view(txn, never), c.touched(txn.commit)
+	if txn.commit.OnConflict == string(client.Theirs) {
+		winner = c.model[version-1]
+	}
+	for between := txn.base + 1; between < version; between++ {
+		for _, path := range changed(c.model[between-1], c.model[between]) {
+			if !overlap(touched, []string{path}) {
+				continue
+			}
+			file, has := winner[path]
+			if txn.commit.OnConflict == string(client.Ours) {
+				file.version = version
+			}
+			if after[path] = file; !has {
+				delete(after, path)
+			}
+		}
+	}
+	c.count("conflicts resolved")
 }
 
 // changed returns the paths that were written or deleted between two trees, in order.
@@ -154,21 +183,6 @@ func (c *checker) hasRival(w *Write, paths []string, base uint64, by time.Durati
 	return false
 }
 
-// spillMayConflict allows a large commit to lose what it deletes or moves to one that was not acknowledged when it began.
-func (c *checker) spillMayConflict(w *Write, start, end time.Duration) bool {
-	if len(w.Changes) == 0 || !isSheaf(w.Changes[0].Path) || w.Changes[0].Content != nil {
-		return false
-	}
-	later, _ := slices.BinarySearch(c.notBefore, start)
-	base := uint64(max(1, later) - 1)
-	for ; base > 0; base-- {
-		if ack := c.attempts[c.authors[base].ID].earliestAck(); ack != nil && ack.End < start {
-			break
-		}
-	}
-	return c.hasRival(w, []string{w.Changes[0].Path, w.Changes[0].From}, base, end)
-}
-
 // mayHaveEnded reports whether, by then, an abort was sent or the transaction may have idled for its whole life.
 func (txn *transaction) mayHaveEnded(by time.Duration) bool {
 	return slices.Max(txn.uses)+txn.begin.TTL < by || txn.aborts.first(func(call *Call) bool { return call.Start < by }) != nil
@@ -180,6 +194,8 @@ func (c *checker) checkBegin(w *Write, calls attempts) {
 		switch {
 		case call.Code == CodeOK && (call.Ref != ack.Ref || call.Version != ack.Version):
 			c.breach(appliedOnce, "one request began two transactions", w, calls)
+		case call.Code == CodeOK && w.Branch != "" && call.Ref != w.Branch:
+			c.breach(isolated, "a branch has another name than was asked for", w, calls)
 		case call.Code == CodeOK && w.Of != 0 && call.Version != w.Of:
 			c.breach(held, "another version is held than was asked for", w, calls)
 		case call.Code == CodeOK && w.Of == 0:
@@ -255,13 +271,36 @@ func (c *checker) checkEnding(txn *transaction) {
 		case aborts && call.Code == client.Conflict && version == 0:
 			c.breach(trueErrors, "an abort was refused, but the transaction made no version", txn.begin, commits, txn.aborts)
 		case aborts:
+		case call.Code == client.Conflict && txn.commit.OnConflict != "":
+			c.breach(firstCommitter, "a transaction with no condition chose a side, and still met a conflict", txn.begin, commits)
 		case call.Code == client.Conflict && !c.hasRival(txn.commit, c.touched(txn.commit), txn.base, call.End):
 			c.breach(firstCommitter, "a transaction lost although no one had touched its paths", txn.begin, c.touched(txn.commit), commits)
 		case call.Code == client.NotFound && !txn.mayHaveEnded(call.End):
 			c.breach(held, "a transaction expired before it had idled for its life", txn.begin, commits, txn.uses)
 		}
 	}
+	if txn.lost != nil {
+		c.checkLoss(txn, version)
+	}
 	c.countEnding(txn, commits, version)
+}
+
+// checkLoss judges the conflict that a transaction went on to resolve: each path that it lists is contested, and at the version given.
+// The transaction's version, if it made one, came afterwards.
+func (c *checker) checkLoss(txn *transaction, version uint64) {
+	touched := c.touched(txn.lost)
+	for _, call := range c.attempts[txn.lost.ID] {
+		if version != 0 && (call.Code == client.NotFound || call.Code == client.Conflict && version <= call.Version) {
+			c.breach(endedIsFinal, fmt.Sprintf("a commit was said to have failed, although its transaction made version %d", version), txn.begin, call)
+		}
+		untrue := func(file File) bool {
+			path := []string{file.Path}
+			return !overlap(touched, path) || !c.hasRival(txn.commit, path, txn.base, call.End) || c.model[call.Version][file.Path].version != file.Version
+		}
+		if call.Code == client.Conflict && (call.Version > c.Head || len(call.Files) == 0 || slices.ContainsFunc(call.Files, untrue)) {
+			c.breach(firstCommitter, "a conflict lists no path, or one that was not contested as it says", txn.begin, touched, call)
+		}
+	}
 }
 
 func (c *checker) countEnding(txn *transaction, commits attempts, version uint64) {
@@ -271,7 +310,9 @@ func (c *checker) countEnding(txn *transaction, commits attempts, version uint64
 	}
 	switch expired := answered(client.NotFound); {
 	case version != 0:
-		c.count("transactions committed")
+		if c.count("transactions committed"); txn.begin.Branch != "" {
+			c.count("branches merged")
+		}
 		begun := c.attempts[txn.begin.ID].earliestAck().End
 		if slices.ContainsFunc(c.record.Faults, func(f Fault) bool { return f.NewCollectors > 0 && begun < f.Begun && f.Begun < commits[0].Start }) {
 			c.count("transactions committed across a fault")

@@ -118,9 +118,10 @@ func (c *checker) checkCommit(w *Write, calls attempts) {
 		case w.StolenKey:
 			c.count("stolen keys")
 		case w.In != 0: // checkTransactions judges its errors.
-		case call.Code == client.Conflict && c.spillMayConflict(w, calls[0].Start, call.End):
-			c.count("conflicts of large commits")
 		case call.Code == client.NotFound && c.sourceMayHaveExpired(w, call.End):
+		case call.Code == client.Conflict && call.S3: // It names no head, so some version of its time has to fit.
+			c.count("S3 conflicts")
+			c.sight(sighting{call: call, start: call.Start, end: call.End, fits: func(at uint64) bool { return !c.model.holds(w, at) }})
 		case call.Code == client.Conflict:
 			c.checkConflict(w, call, calls.requestStart(call))
 		case call.Code == client.NotFound:

@@ -79,7 +79,7 @@ func (r *Run) direct(name string) rawDoor {
 
 // clientOf returns a Go client of some gateways, of which there is at least one.
 func clientOf(gateways []Gateway, transport http.RoundTripper, retryBudget time.Duration) ClientDoor {
-	config := client.Config{RetryBudget: retryBudget, Transport: transport}
+	config := client.Config{RetryBudget: retryBudget, Transport: transport, OnlyEndpoints: true}
 	for _, gateway := range gateways {
 		config.Endpoints = append(config.Endpoints, gateway.URL)
 	}
@@ -95,10 +95,11 @@ func (r *Run) patient() ClientDoor {
 	return clientOf(r.roster.Load().heard(), r.transport, ProbeRetryBudget)
 }
 
-// newTransport has the settings of the Go client's own, and room for the connections of all jobs.
-func newTransport() *http.Transport {
-	return &http.Transport{
+// NewTransport has the settings of the Go client's own, and room for the connections of all jobs.
+func NewTransport(credentials client.Config) (http.RoundTripper, error) {
+	transport := &http.Transport{
 		DialContext: (&net.Dialer{Timeout: 4 * time.Second}).DialContext, DisableCompression: true,
 		MaxIdleConnsPerHost: 512, IdleConnTimeout: 50 * time.Second, ExpectContinueTimeout: time.Hour,
 	}
+	return credentials.WithKey(transport), credentials.Secure(transport)
 }

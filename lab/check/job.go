@@ -64,6 +64,7 @@ func (r *Recorder) StartJobs(ctx context.Context, jobs Jobs) (stop func()) {
 	start(jobs.Sentries, (*job).runSentry)
 	start(jobs.Scribes, (*job).runScribe)
 	start(jobs.Strengtheners, (*job).runStrengthener)
+	start(jobs.S3, (*job).runS3)
 	tell := sync.OnceFunc(func() { close(stopped) })
 	forget := context.AfterFunc(ctx, tell)
 	return func() {
@@ -169,8 +170,9 @@ func (j *job) look(ctx context.Context) {
 	}
 }
 
-func (j *job) readSomething(ctx context.Context) {
-	d := j.door()
+func (j *job) readSomething(ctx context.Context) { j.readThrough(ctx, j.door()) }
+
+func (j *job) readThrough(ctx context.Context, d Door) {
 	ctx, cancel := j.patience(ctx, d)
 	defer cancel()
 	call := Call{Path: j.drawPath()}

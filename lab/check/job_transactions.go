@@ -3,9 +3,12 @@ package check
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-imaging/varve/client"
 )
 
 const (
@@ -13,6 +16,8 @@ const (
 	quietFolders = 24
 	usualTTL     = 8 * time.Second
 	shortTTL     = time.Second
+	// endless stands for the life of a branch.
+	endless = 1_000_000 * time.Hour
 )
 
 // open is a transaction as its jobs know it.
@@ -22,6 +27,8 @@ type open struct {
 	base uint64
 	// spoiled says that a write may or may not be in it. No one then knows what it holds, so it is not committed.
 	spoiled atomic.Bool
+	// onConflict, if set, is how it commits again after it has lost.
+	onConflict client.Resolution
 }
 
 // begin returns nil if it was not acknowledged. A transaction that takes writes is signed at once.
@@ -46,8 +53,9 @@ func (j *job) stage(ctx context.Context, txn *open, changes ...Change) bool {
 }
 
 // view reads a file or lists a folder.
-func (j *job) view(ctx context.Context, call Call) *Call {
-	d := j.door()
+func (j *job) view(ctx context.Context, call Call) *Call { return j.viewThrough(ctx, j.door(), call) }
+
+func (j *job) viewThrough(ctx context.Context, d Door, call Call) *Call {
 	ctx, cancel := j.patience(ctx, d)
 	defer cancel()
 	switch {
@@ -63,7 +71,7 @@ func (j *job) view(ctx context.Context, call Call) *Call {
 
 func (txn *open) at(path string) Call { return Call{In: txn.id, Ref: txn.ref, Path: path} }
 
-// end sends one call. An abort has no request ID, so it is never settled.
+// end sends one call. An abort is sent with no request ID, so it is never settled.
 func (j *job) end(ctx context.Context, txn *open, how string) {
 	w, d := j.declare(Write{In: txn.id, Ref: txn.ref, End: how}), j.door()
 	ctx, cancel := j.patience(ctx, d)
@@ -82,14 +90,36 @@ func (j *job) finish(ctx context.Context, txn *open) {
 		j.end(ctx, txn, endAbort)
 		j.end(ctx, txn, endCommit)
 	default:
-		if ack, _ := j.submit(ctx, Write{In: txn.id, Ref: txn.ref, End: endCommit}); ack == nil || n == 3 {
+		if !j.commit(ctx, txn) || n == 3 {
 			j.end(ctx, txn, endAbort)
 		}
 	}
 }
 
+// commit reports whether it was acknowledged. One that has lost is still open, so it is read, and may be committed again.
+func (j *job) commit(ctx context.Context, txn *open) bool {
+	w := Write{In: txn.id, Ref: txn.ref, End: endCommit}
+	ack, failed := j.submit(ctx, w)
+	if ack == nil && failed && txn.onConflict != "" && j.hasLost(txn) {
+		j.view(ctx, txn.at(""))
+		w.OnConflict = string(txn.onConflict)
+		ack, _ = j.submit(ctx, w)
+	}
+	return ack != nil
+}
+
+// hasLost looks among the recent calls for a commit of the transaction that met a conflict.
+func (r *Recorder) hasLost(txn *open) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.Calls[max(0, len(r.Calls)-1000):], func(call *Call) bool {
+		return call.isWrite() && call.Code == client.Conflict && r.Writes[call.Write].In == txn.id && r.Writes[call.Write].End == endCommit
+	})
+}
+
 // runTransactions runs one after another. Each job of the crew has a folder to itself within the transaction, so what
 // it must read there is certain. One in five is slow enough to meet a fault, and one in ten is left idle to expire.
+// Of those with the usual life, one in three is a branch. Two in three resolve a conflict, if they meet one.
 func (j *job) runTransactions(ctx context.Context, stop <-chan struct{}) {
 	for j.rest(stop, j.load.Rest) {
 		ttl, pace := usualTTL, j.load.Rest
@@ -99,10 +129,15 @@ func (j *job) runTransactions(ctx context.Context, stop <-chan struct{}) {
 		case n < 4:
 			ttl, pace = shortTTL, shortTTL/5
 		}
-		txn := j.begin(ctx, Write{TTL: ttl})
+		begin := Write{TTL: ttl}
+		if ttl == usualTTL && j.oneIn(3) {
+			begin = Write{TTL: endless, Branch: fmt.Sprintf("work-%x", j.random.Uint64())}
+		}
+		txn := j.begin(ctx, begin)
 		if txn == nil {
 			continue
 		}
+		txn.onConflict = []client.Resolution{"", client.Ours, client.Theirs}[j.random.IntN(3)]
 		var crew sync.WaitGroup
 		for i, n := range j.random.Perm(quietFolders)[:1+j.random.IntN(len(j.crew))] {
 			member, folder := j.crew[i], fmt.Sprintf("t%d/", n)

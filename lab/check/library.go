@@ -24,12 +24,13 @@ func (d ClientDoor) write(ctx context.Context, namespace string, w *Write, _ *va
 	case w.Snapshot != "":
 		outcome, err = d.CreateSnapshot(ctx, namespace, versionRef(w.Of), w.Snapshot)
 	case w.TTL != 0:
-		if txn, err = d.Begin(ctx, namespace, client.BeginOptions{TTL: w.TTL, ReadOnly: w.ReadOnly, Ref: versionRef(w.Of)}); err == nil {
+		if txn, err = d.Begin(ctx, namespace, client.BeginOptions{TTL: w.sentTTL(), Branch: w.Branch, ReadOnly: w.ReadOnly, Ref: versionRef(w.Of)}); err == nil {
 			outcome.Version, call.Ref = txn.Base, txn.Ref
 		}
 	case w.End == endAbort:
 		err = txn.Abort(ctx)
 	case w.End == endCommit:
+		options.OnConflict = client.Resolution(w.OnConflict)
 		outcome, err = txn.Commit(ctx, options)
 	case w.In != 0:
 		outcome, err = txn.Publish(ctx, libraryChanges(w), options)
@@ -138,7 +139,7 @@ func (d ClientDoor) show(ctx context.Context, root client.Address, call *Call) e
 	namespace, err := d.GetNamespace(ctx, root.Namespace)
 	if err == nil {
 		call.Version = namespace.Head
-		call.Usage = &Usage{Oldest: namespace.Oldest, Transactions: namespace.Transactions, StoredBytes: namespace.StoredBytes, ReclaimableBytes: namespace.ReclaimableBytes}
+		call.Usage = &Usage{Oldest: namespace.Oldest, Transactions: namespace.Transactions + namespace.Branches, StoredBytes: namespace.StoredBytes, ReclaimableBytes: namespace.ReclaimableBytes}
 		call.Usage.RawBytes = namespace.RawBytes
 	}
 	return err

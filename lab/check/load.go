@@ -50,6 +50,8 @@ type Jobs struct {
 	Scribes int
 	// Strengtheners put files as copies and again as stripes, and ask where they lie.
 	Strengtheners int
+	// S3 jobs use that door: they put, also in parts and on conditions, read and list, and write into transactions.
+	S3 int
 }
 
 // Tiny makes about 15 calls a second, for a simulation that is to try many seeds.
@@ -84,8 +86,8 @@ func Heavy(hotNamespaces, jobsEach int, callsPerSecond float64) Load {
 }
 
 func mixed(plain int, lastingRest, expiringRest time.Duration) Load {
-	lasting := Jobs{Plain: plain, Watchers: 1, Sentries: 1, Scribes: 1}
-	brief := Jobs{Plain: plain, Transactions: plain / 2, Pins: plain / 2, Sheaves: 1, Sentries: 1, Scribes: 1}
+	lasting := Jobs{Plain: plain, Watchers: 1, Sentries: 1, Scribes: 1, S3: 2}
+	brief := Jobs{Plain: plain, Transactions: plain / 2, Pins: plain / 2, Sheaves: 1, Sentries: 1, Scribes: 1, S3: 1}
 	return Load{Namespaces: []NamespaceLoad{
 		{Name: "busy", Protection: "auto", Rest: lastingRest, Jobs: lasting},
 		{Name: "striped", Protection: "erasure", Rest: lastingRest, Jobs: lasting},

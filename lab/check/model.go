@@ -61,7 +61,7 @@ func (m model) sources(change Change, in tree) tree {
 // apply returns the tree that the write makes out of another. In a transaction, the version is 0.
 func (m model) apply(w *Write, before tree, version uint64) tree {
 	after, written := maps.Clone(before), tree{}
-	if !w.Ledger {
+	if !w.Ledger && !w.S3 {
 		written[signaturePath] = entry{version: version}
 	}
 	for _, change := range w.Changes {

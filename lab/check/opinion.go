@@ -47,7 +47,7 @@ func (c *checker) askPorcupine() {
 		}
 	}
 	c.searchHead(c.headAccesses(effects, reads))
-	paths := []string{"lock"}
+	paths := []string{"lock", latchPath}
 	for i := range folders * filesPerFolder {
 		paths = append(paths, fmt.Sprintf("d%d/f%d", i/filesPerFolder, i%filesPerFolder))
 	}
@@ -100,7 +100,7 @@ func (c *checker) writesTo(path string, effects []effect, reads []*Call) (all []
 	// A condition names a version, which stands for the size that its job saw with it.
 	sizes := map[uint64]int64{0: noFile}
 	for _, call := range reads {
-		if file, ok := call.shows(path); ok {
+		if file, ok := call.shows(path); ok && file.Version != 0 {
 			sizes[file.Version] = file.Size
 		}
 	}

@@ -47,12 +47,13 @@ func (d rawDoor) write(ctx context.Context, namespace string, w *Write, id *varv
 	case w.Remove:
 		err = d.method(ctx, "DeleteSnapshot", &varvepb.DeleteSnapshotRequest{Namespace: namespace, Name: w.Snapshot, RequestId: id}, &outcome)
 	case w.TTL != 0:
-		begin := &varvepb.BeginTransactionRequest{Namespace: namespace, TtlMs: uint64(w.TTL.Milliseconds()), ReadOnly: w.ReadOnly, Ref: versionRef(w.Of), RequestId: id}
+		begin := &varvepb.BeginTransactionRequest{Namespace: namespace, TtlMs: uint64(w.sentTTL().Milliseconds()), Branch: w.Branch, ReadOnly: w.ReadOnly, Ref: versionRef(w.Of), RequestId: id}
 		err = d.method(ctx, "BeginTransaction", begin, &outcome)
 	case w.End == endAbort:
 		err = d.method(ctx, "AbortTransaction", &varvepb.TransactionRequest{Namespace: namespace, Transaction: w.Ref}, &varvepb.AbortTransactionResponse{})
 	case w.End == endCommit:
-		err = d.method(ctx, "CommitTransaction", &varvepb.CommitTransactionRequest{Namespace: namespace, Transaction: w.Ref, Options: commit.Options}, &outcome)
+		end := &varvepb.CommitTransactionRequest{Namespace: namespace, Transaction: w.Ref, Options: commit.Options, OnConflict: w.OnConflict}
+		err = d.method(ctx, "CommitTransaction", end, &outcome)
 	case w.Snapshot != "":
 		err = d.method(ctx, "CreateSnapshot", &varvepb.CreateSnapshotRequest{Namespace: namespace, Name: w.Snapshot, Ref: versionRef(w.Of), RequestId: id}, &outcome)
 	case call.Request%2 == 0 && proto.Size(commit) < inlineBytes:

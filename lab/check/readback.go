@@ -28,17 +28,29 @@ func (h *History) firstKept() uint64 {
 	return h.Head - h.KeepVersions + 1
 }
 
-// awaitTransactions returns the namespace once it has no transaction, since a large one may still be landing.
+// awaitTransactions returns the namespace once it has no transaction, since a large one may still be committing.
 func (r *Recorder) awaitTransactions(ctx context.Context, d ClientDoor) (client.Namespace, error) {
 	for deadline := time.Now().Add(r.run.config.RestBound); ; time.Sleep(RestPoll) {
+		r.dropBranches(ctx, d)
 		namespace, err := d.GetNamespace(ctx, r.Name)
-		if err != nil || namespace.Transactions == 0 {
+		if err != nil || namespace.Transactions+namespace.Branches == 0 {
 			return namespace, err
 		}
 		if time.Now().After(deadline) {
 			open, _ := d.ListTransactions(ctx, r.Name) // They only add to the message.
 			return namespace, fmt.Errorf("%s: %s still has transactions after %v without load: %+v", collected, r.Name, r.run.config.RestBound, open)
 		}
+	}
+}
+
+// dropBranches deletes those that the jobs have left, since they never expire. Its callers see whether any remain.
+func (r *Recorder) dropBranches(ctx context.Context, d ClientDoor) {
+	if !r.expires() {
+		return
+	}
+	branches, _ := d.ListBranches(ctx, r.Name)
+	for _, branch := range branches {
+		_ = d.Transaction(r.Name, branch.Ref).Abort(ctx)
 	}
 }
 
@@ -65,6 +77,7 @@ func (r *Recorder) awaitCollection(ctx context.Context, d ClientDoor, deadline t
 	var before Usage
 	wasClear := false
 	for ; ; time.Sleep(RestPoll) {
+		r.dropBranches(ctx, d)
 		show, audit := r.ask(ctx, d, kindShow, Call{Expect: ExpectSuccess}), r.ask(ctx, d, kindAudit, Call{Expect: ExpectSuccess})
 		if show.Code != CodeOK || audit.Code != CodeOK {
 			return fmt.Errorf("audit %s: %s%s", r.Name, show.Message, audit.Message)

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	recordFormat = 3
+	recordFormat = 5
 
 	// signaturePath is an empty file that every commit rewrites, with its Write's ID in the content type.
 	signaturePath   = "signature"
@@ -113,7 +113,7 @@ type Fault struct {
 	ErasedBytes int64 `json:",omitempty"`
 	// Replicas are the namespaces' as the nodes went, in runs where they move. Without them, an Untold run goes by the Seats.
 	Replicas map[string][]string `json:",omitempty"`
-	// Crashed came back from `kill -9` while Awaited was out, so it has no vote in the groups that they share (rule 8).
+	// Crashed was started again, after a kill or a stop, while Awaited was out, so it has no vote in the groups that they share (rule 8).
 	Crashed, Awaited string `json:",omitempty"`
 	// AllStopped says that the whole cluster had stopped cleanly, so that every group of Awaited has to wait for it.
 	AllStopped bool `json:",omitempty"`
@@ -179,9 +179,17 @@ type Write struct {
 	// TTL begins a transaction, at version Of if that is set.
 	TTL      time.Duration `json:",omitempty"`
 	ReadOnly bool          `json:",omitempty"`
+	// Branch is the name, if it begins one. Its TTL is then endless, and is not sent.
+	Branch string `json:",omitempty"`
 	// In is the ID of the Write that began transaction Ref. The changes go into it, or End ends it. With neither, it is signed.
 	In       int    `json:",omitempty"`
 	Ref, End string `json:",omitempty"`
+	// OnConflict is for a commit that follows one which lost.
+	OnConflict string `json:",omitempty"`
+
+	// S3 goes through that door, once, and signs the file that it puts. IfMatch is the ETag of the version in its condition.
+	S3, Multipart bool   `json:",omitempty"`
+	IfMatch       string `json:",omitempty"`
 }
 
 // Change is a put if it has Content, a copy or move if it has From, and otherwise a delete.
@@ -200,6 +208,7 @@ type Call struct {
 	Kind string
 	// Gateway is empty for the Go client, which picks its own.
 	Gateway    string `json:",omitempty"`
+	S3         bool   `json:",omitempty"`
 	Start, End time.Duration
 	Expect     string `json:",omitempty"`
 	Final      bool   `json:",omitempty"`
@@ -230,8 +239,10 @@ type Call struct {
 	Blocks []Block `json:",omitempty"`
 	// Tag is a hash of the ETag that a single attempt at a read was given.
 	Tag uint64 `json:",omitempty"`
-	// Signature is the content type of signaturePath in a listing.
+	// Signature is the content type, in a listing, of the file that signs the version.
 	Signature string `json:",omitempty"`
+	// etag is the one that an S3 read was given.
+	etag string
 	// Reached is the version that a listing was on when it failed.
 	Reached      uint64              `json:",omitempty"`
 	SkippedBytes int64               `json:",omitempty"`
@@ -295,6 +306,13 @@ func (w *Write) isCommit() bool {
 	return w.Snapshot == "" && w.TTL == 0 && (w.In == 0 || w.End == endCommit)
 }
 
+func (w *Write) sentTTL() time.Duration {
+	if w.Branch != "" {
+		return 0
+	}
+	return w.TTL
+}
+
 func (h *History) expires() bool { return h.KeepVersions != 0 }
 
 func (c *Call) inDoubt() bool { return c.Code == codeLost || c.Code == "unknown" }
@@ -313,7 +331,7 @@ func (f Fault) Silences(replicas []string) bool {
 	return f.TakesMajority(replicas) || f.HoldsAll(replicas) || slices.Contains(replicas, f.Awaited) && f.WithCrashed().TakesMajority(replicas)
 }
 
-// HoldsAll reports whether all of a group's replicas stay on probation while the fault lasts.
+// HoldsAll reports whether all of a group's replicas stay in recovery while the fault lasts.
 func (f Fault) HoldsAll(replicas []string) bool {
 	return f.AllStopped && slices.Contains(replicas, f.Awaited)
 }

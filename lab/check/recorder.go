@@ -263,7 +263,8 @@ func (c *Call) addFile(file File, contentType string) bool {
 		return false
 	}
 	c.Files = append(c.Files, file)
-	if file.Path == signaturePath {
+	// Only an S3 put leaves signaturePath alone, and it writes one file. Other commits may copy that file with its content type.
+	if file.Version == c.Version && (file.Path == signaturePath || c.Signature == "") {
 		c.Signature = contentType
 	}
 	return true

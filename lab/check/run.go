@@ -19,10 +19,11 @@ import (
 type Config struct {
 	Seed     uint64
 	Gateways []Gateway
-	// Transport carries all that the run sends. If it is nil, that is TCP.
-	Transport http.RoundTripper
-	Load      Load
-	Log       *slog.Logger
+	// Transport carries all that the run sends. If it is nil, that is TCP, with the key and the CAFile of Credentials.
+	Transport   http.RoundTripper
+	Credentials client.Config
+	Load        Load
+	Log         *slog.Logger
 	// Prefix starts the name of each namespace, so that a cluster can take one run after another.
 	Prefix string
 	// Discover takes the gateways from the cluster's status, also those that join later. Gateways then need no names.
@@ -42,7 +43,9 @@ type Run struct {
 	epoch     time.Time
 	recorders []*Recorder
 	roster    atomic.Pointer[roster]
-	pacer     pacer
+	// others are the nodes that are no gateways. Only their metrics are asked for.
+	others atomic.Pointer[[]Gateway]
+	pacer  pacer
 
 	calls, answered, commits atomic.Int64
 	// stops end the jobs, and stopWatch the watch.
@@ -76,7 +79,10 @@ func Open(ctx context.Context, config Config) (*Run, error) {
 	config.HealBound, config.RestBound = cmp.Or(config.HealBound, HealBound), cmp.Or(config.RestBound, RestBound)
 	r := &Run{config: config, transport: config.Transport, epoch: time.Now(), random: rand.New(rand.NewPCG(config.Seed, 1)), stopWatch: func() {}}
 	if r.transport == nil {
-		r.transport = newTransport()
+		var err error
+		if r.transport, err = NewTransport(config.Credentials); err != nil {
+			return nil, err
+		}
 	}
 	r.counters = map[string]map[string]float64{}
 	r.record = &Record{Format: recordFormat, Seed: config.Seed, Epoch: r.epoch, Untold: !config.Scripted, Zones: map[string]string{}, Work: map[string]float64{}}
@@ -250,8 +256,8 @@ func (r *Run) StopLoad() {
 func (r *Run) Close() {
 	r.StopLoad()
 	r.stopWatch()
-	if own, ok := r.transport.(*http.Transport); ok && r.config.Transport == nil {
-		own.CloseIdleConnections()
+	if r.config.Transport == nil {
+		(&http.Client{Transport: r.transport}).CloseIdleConnections()
 	}
 }
 

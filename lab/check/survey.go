@@ -22,7 +22,7 @@ const (
 	MetricPromoted   = "varve_replicas_promoted_total"
 	MetricAgreements = "varve_digest_agreements_total"
 	MetricMismatches = "varve_digest_mismatches_total"
-	MetricProbation  = "varve_replicas_on_probation"
+	MetricRecovering = "varve_replicas_recovering"
 	MetricMoving     = "varve_groups_moving"
 )
 
@@ -159,8 +159,8 @@ func (r *Record) Amiss(s *Survey, harm *Harm) string {
 		return "packs are degraded or lost"
 	case harm.Replaced.Node != "" && s.Node(harm.Replaced.Node).Incarnation <= harm.Replaced.Disk:
 		return "an empty or old disk passes for the last one of " + harm.Replaced.Node
-	case s.Sum(MetricProbation) > 0:
-		return "replicas are on probation"
+	case s.Sum(MetricRecovering) > 0:
+		return "replicas are in recovery"
 	}
 	for name := range r.Zones {
 		if s.Node(name).Up == slices.Contains(gone, name) && s.Node(name).Name != "" {

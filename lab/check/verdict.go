@@ -135,6 +135,9 @@ func FloorsOf(record *Record) Floors {
 		floors[prefix+"replays by request ID"] += plain / 5000
 		floors[prefix+"in doubt, applied"] += plain / 20000
 		floors[prefix+"transactions committed"] += steps * float64(n.Jobs.Transactions) / 2000
+		for _, kind := range []string{kindWrite, kindRead, kindList} {
+			floors[prefix+"S3 "+kind+"s"] += steps * float64(n.Jobs.S3) / 200
+		}
 		floors[ShardsRepaired] += plain / 5000
 		if n.KeepVersions != 0 {
 			floors[KiBCollected] += 1 + plain/100

@@ -66,19 +66,34 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // learn takes in the nodes that a status lists.
 func (r *Run) learn(status client.Status) {
+	var others []Gateway
 	for _, node := range status.Nodes {
-		if r.config.Discover && slices.Contains(node.Roles, "gateway") {
-			r.AddGateway(Gateway{node.Name, "http://" + node.Address})
+		if r.config.Discover {
+			scheme := "http://"
+			if strings.HasPrefix(r.config.Gateways[0].URL, "https://") {
+				scheme = "https://"
+			}
+			if found := (Gateway{node.Name, scheme + node.Address}); slices.Contains(node.Roles, "gateway") {
+				r.AddGateway(found)
+			} else {
+				others = append(others, found)
+			}
 		}
 		r.mu.Lock()
 		r.record.Zones[node.Name] = node.Zone
 		r.mu.Unlock()
 	}
+	if len(status.Nodes) > 0 {
+		r.others.Store(&others)
+	}
 }
 
-// scrape returns the metrics of each gateway that answers, and adds what its counters have risen by to the record.
+// scrape returns the metrics of each node that answers, and adds what its counters have risen by to the record.
 func (r *Run) scrape(ctx context.Context) map[string]map[string]float64 {
 	gateways := r.roster.Load().all
+	if others := r.others.Load(); others != nil {
+		gateways = slices.Concat(gateways, *others)
+	}
 	pages := make([]map[string]float64, len(gateways))
 	var all sync.WaitGroup
 	for i, gateway := range gateways {
@@ -131,7 +146,7 @@ func (r *Run) Metrics(ctx context.Context, url string) (map[string]float64, erro
 		return nil, err
 	}
 	text, metrics := string(page), map[string]float64{}
-	for _, metric := range []string{MetricRepaired, MetricRecoded, metricCollected, MetricPromoted, MetricAgreements, MetricMismatches, MetricProbation, MetricMoving} {
+	for _, metric := range []string{MetricRepaired, MetricRecoded, metricCollected, MetricPromoted, MetricAgreements, MetricMismatches, MetricRecovering, MetricMoving} {
 		_, rest, _ := strings.Cut(text, "\n"+metric+" ")
 		figure, _, _ := strings.Cut(rest, "\n")
 		if metrics[metric], err = strconv.ParseFloat(figure, 64); err != nil {
@@ -142,7 +157,7 @@ func (r *Run) Metrics(ctx context.Context, url string) (map[string]float64, erro
 }
 
 // AwaitWhole waits until all packs have their full protection and all groups their voters, on nodes that are up, with none on
-// probation and every audit clean. Nodes may be down. It is a breach if that takes longer than the bound, so the faults must have ended.
+// recovery and every audit clean. Nodes may be down. It is a breach if that takes longer than the bound, so the faults must have ended.
 // If the context ends first, nothing is recorded.
 func (r *Run) AwaitWhole(ctx context.Context) error {
 	wait := Wait{Start: r.Now()}

@@ -58,7 +58,7 @@ func (a *app) checkCommand() *cobra.Command {
 		},
 	}
 	flags, c := command.Flags(), &f.config
-	flags.StringSliceVar(&f.where.endpoints, "endpoints", nil, "`URL`s of some gateways, instead of a config; the others are found")
+	flags.StringSliceVar(&f.where.endpoints, "endpoints", nil, "`URL`s of some gateways, instead of the config's; the others are found")
 	flags.StringVar(&f.where.configFile, "config", "", "`FILE` that lists the cluster's endpoints (default: $VARVE_CONFIG, or a default place)")
 	flags.DurationVar(&f.duration, "for", time.Minute, "how long the load runs")
 	flags.Uint64Var(&c.Seed, "seed", 1, "draws the load, and names its namespaces")
@@ -112,9 +112,10 @@ func (f *checkFlags) complete() error {
 	if err != nil {
 		return err
 	}
-	for _, endpoint := range where.Endpoints {
+	for _, endpoint := range where.URLs() {
 		f.config.Gateways = append(f.config.Gateways, check.Gateway{URL: endpoint})
 	}
+	f.config.Credentials = where
 	f.config.Load, f.config.Discover, f.config.Prefix = load, true, fmt.Sprintf("check%d-", f.config.Seed)
 	return os.MkdirAll(f.out, 0o755)
 }

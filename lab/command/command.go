@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/report"
 )
 
@@ -81,7 +81,8 @@ func (a *app) print(r *report.Report) (err error) {
 }
 
 func (a *app) mergeCommand() *cobra.Command {
-	return &cobra.Command{
+	var seconds bool
+	command := &cobra.Command{
 		Use:   "merge REPORT...",
 		Short: "Add up the JSON reports of all the parts of one run",
 		Args:  cobra.MinimumNArgs(1),
@@ -101,7 +102,12 @@ func (a *app) mergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if seconds && !a.json {
+				fmt.Fprintln(a.stdout, sum.Timeline())
+			}
 			return a.print(sum)
 		},
 	}
+	command.Flags().BoolVar(&seconds, "seconds", false, "also print each second's p99, and how long full protection took if that was watched")
+	return command
 }

@@ -1,13 +1,16 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -19,13 +22,35 @@ import (
 	"github.com/tidewater-imaging/varve/lab/workload"
 )
 
-// gcPercent trades memory for fewer pauses, which would be charged to the store.
-const gcPercent = 300
+const (
+	// gcPercent trades memory for fewer pauses, which would be charged to the store.
+	gcPercent = 300
+	// Each collection holds up every job for 20 to 40 ms, however little it frees, so ballast makes them rarer (journal 90).
+	// It is never touched, but three times as much garbage gathers. With more of it, some held the jobs up for seconds.
+	ballastBytesPerCore, maxBallastBytes = 8 << 20, 256 << 20
+	// leastProcessors are three times what 10,000 small commits a second need.
+	leastProcessors = 8
+)
+
+// tuneRuntime keeps the generator out of the way of servers on the same machine. Go's collector takes every processor that
+// is idle, so it gets only a third of a large machine (journal 66), unless a closed loop asks for all that can be done.
+func tuneRuntime(groups []workload.Group) (ballast []byte) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+		ballast = make([]byte, min(runtime.NumCPU()*ballastBytesPerCore, maxBallastBytes))
+	}
+	closedLoop := slices.ContainsFunc(groups, func(g workload.Group) bool { return g.Rate == 0 })
+	if os.Getenv("GOMAXPROCS") == "" && !closedLoop {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(leastProcessors, runtime.NumCPU()/3)))
+	}
+	return ballast
+}
 
 type loadFlags struct {
 	config         load.Config
 	where          whereFlags
 	duration, part string
+	namespaces     int
 	watchRepair    bool
 }
 
@@ -41,10 +66,11 @@ func (a *app) loadCommand() *cobra.Command {
 			if err := f.complete(args[0]); err != nil {
 				return err
 			}
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(gcPercent)
-			}
+			defer runtime.KeepAlive(tuneRuntime(f.config.Workload.Groups))
 			f.config.Log = slog.New(slog.NewTextHandler(a.stderr, nil))
+			if f.config.Part == 0 {
+				f.config.OnTrial = func(all *report.Report) { fmt.Fprintln(a.stderr, all.Text()) }
+			}
 			result, err := f.run(command.Context())
 			if err != nil {
 				return err
@@ -55,6 +81,9 @@ func (a *app) loadCommand() *cobra.Command {
 	flags, c := command.Flags(), &f.config
 	flags.Float64Var(&c.Load, "load", 1, "multiply rates and jobs by `F`; with --find-max, where the search starts")
 	flags.Float64Var(&c.Data, "data", 1, "multiply the preload and each path.count by `F`")
+	flags.IntVar(&f.namespaces, "namespaces", 0, "use `N` namespaces instead of the workload's; a fixed pick beyond them takes the last")
+	flags.Float64SliceVar(&c.Ladder, "ladder", nil, "run at each of the `LOADS` in turn until one does not hold, and report the last that did")
+	flags.StringVar(&c.Keep, "keep", "", "keep the preload under `NAME`; if there is one of that name, use it and make none")
 	flags.StringVar(&f.duration, "duration", "", "run for `D`, such as 90s or 90, instead of the workload's duration_s")
 	flags.BoolVar(&c.FindMax, "find-max", false, "find the highest load at which a run of the full duration holds, and report that run")
 	flags.DurationVar(&c.Rest, "rest", 0, "pause this long after the preload, so that re-coding it does not fall into the timed part")
@@ -76,7 +105,7 @@ func (a *app) loadCommand() *cobra.Command {
 
 func (f *loadFlags) run(ctx context.Context) (result *report.Report, err error) {
 	finish := func() []report.Health { return nil }
-	if f.watchRepair {
+	if f.watchRepair && f.config.Part == 0 {
 		if finish, err = f.where.watchHealth(ctx); err != nil {
 			return nil, err
 		}
@@ -93,9 +122,13 @@ func (f *loadFlags) run(ctx context.Context) (result *report.Report, err error) 
 // complete turns the flags and the workload's file into a whole Config.
 func (f *loadFlags) complete(file string) error {
 	c := &f.config
-	if !(c.Load > 0 && c.Data > 0) || math.IsInf(c.Load+c.Data, 0) || min(c.SetUpJobs, c.ReadBackFiles) < 1 ||
+	unusable := func(factor float64) bool { return !(factor > 0) || math.IsInf(factor, 0) }
+	if unusable(c.Load) || unusable(c.Data) || slices.ContainsFunc(c.Ladder, unusable) || f.namespaces < 0 || min(c.SetUpJobs, c.ReadBackFiles) < 1 ||
 		min(c.MeetTimeout, c.Timeout, c.Patience, c.ReadBackTime) <= 0 {
 		return errors.New("every factor, count and time must be above 0")
+	}
+	if c.FindMax && len(c.Ladder) > 0 {
+		return errors.New("give either --find-max or --ladder")
 	}
 	data, err := os.ReadFile(file)
 	if err != nil {
@@ -104,6 +137,7 @@ func (f *loadFlags) complete(file string) error {
 	if c.Workload, err = workload.Parse(data); err != nil {
 		return fmt.Errorf("%s: %w", file, err)
 	}
+	c.Workload.Namespaces = cmp.Or(f.namespaces, c.Workload.Namespaces)
 	if c.Duration, err = parseDuration(f.duration); err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ const (
 	// While packs are short, a status has every namespace count its packs; so it is not asked for too often.
 	watchInterval = time.Second
 	watchPatience = 10 * time.Second
+	// A gateway that is asked keeps a link to every meta node. This many outlast the loss of a zone.
+	watchGateways = 4
 )
 
 // watchHealth samples the cluster's status until the function that it returns is called.
@@ -25,6 +27,7 @@ func (f whereFlags) watchHealth(ctx context.Context) (finish func() []report.Hea
 	if err != nil {
 		return nil, err
 	}
+	config.Endpoints = config.Endpoints[:min(len(config.Endpoints), watchGateways)]
 	c, err := client.New(config)
 	if err != nil {
 		return nil, err

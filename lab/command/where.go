@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/dev"
+	"github.com/tidewater-imaging/varve/internal/cli/dev"
 	"github.com/tidewater-imaging/varve/lab/target"
 	"github.com/tidewater-imaging/varve/lab/target/etcd"
 	"github.com/tidewater-imaging/varve/lab/target/s3"
@@ -41,20 +41,22 @@ func (f whereFlags) open(w *workload.Workload) (target.Target, error) {
 	return nil, fmt.Errorf("--target %s is none of varve, etcd and s3", f.target)
 }
 
-func (f whereFlags) varveConfig() (client.Config, error) {
+func (f whereFlags) varveConfig() (config client.Config, err error) {
+	if file := f.findConfigFile(); file != "" {
+		config, err = client.LoadConfig(file)
+	}
 	if len(f.endpoints) > 0 {
-		return client.Config{Endpoints: f.endpoints}, nil
+		config.Endpoints = f.endpoints
 	}
-	file := f.findConfigFile()
-	if file == "" {
-		return client.Config{}, errors.New("no cluster is known: give --config FILE or --endpoint URL, set VARVE_CONFIG, or start one with `varve dev`")
+	if err == nil && len(config.Endpoints) == 0 {
+		err = errors.New("no cluster is known: give --config FILE or --endpoint URL, set VARVE_CONFIG, or start one with `varve dev`")
 	}
-	return client.LoadConfig(file)
+	return config.WithEnvironment(), err
 }
 
 // findConfigFile looks where the varve command does, in the same order.
 func (f whereFlags) findConfigFile() string {
-	if file := cmp.Or(f.configFile, os.Getenv("VARVE_CONFIG")); file != "" {
+	if file := cmp.Or(f.configFile, os.Getenv("VARVE_CONFIG")); file != "" || len(f.endpoints) > 0 {
 		return file
 	}
 	var places []string

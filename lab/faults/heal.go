@@ -74,14 +74,13 @@ func (n *nemesis) status(through ...string) (status client.Status, err error) {
 
 // attend is all the help that the cluster gets, and each kind is given only for the fault that can call for it.
 func (n *nemesis) attend(ctx context.Context) {
-	named := map[string]time.Time{}
 	for turn := 0; pause(ctx, n.DownAfter/2); turn++ {
 		nodes := n.where(sound)
 		if len(nodes) == 0 || len(n.where(func(m *member) bool { return m.since.lostShards })) == 0 {
 			continue
 		}
 		n.revive(operator, nodes...)
-		// A node that has lost its replicas may not serve until the very wait has ended that is to be seen.
+		// A node that has lost its replicas may not serve yet.
 		if serving := without(nodes, n.where(func(m *member) bool { return m.since.lostReplicas })...); len(serving) > 0 {
 			nodes = serving
 		}
@@ -97,41 +96,7 @@ func (n *nemesis) attend(ctx context.Context) {
 				n.start(operator, node)
 			}
 		}
-		// Rule 8: beside a voter that has restarted, a group may wait for one whose replica is lost.
-		for _, node := range n.where(func(m *member) bool { return present(m) && m.since.lostReplicas }) {
-			switch doubted := n.where(func(m *member) bool { return m.Name != node && m.since.restarted }); {
-			case len(doubted) == 0 || !names(status, "GROUP_WAITING", "rm "+node):
-			case named[node].IsZero():
-				named[node] = time.Now()
-			case time.Since(named[node]) > n.DownAfter:
-				delete(named, node)
-				cause := n.causeOfWait(node)
-				n.say(operator, "a group waits for %s: %s", node, cause)
-				n.locked(func() { n.result.Waits[cause]++ })
-				_ = n.remove(node) // If the wait goes on, it is tried again.
-				n.refill(operator, false)
-			}
-		}
 	}
-}
-
-// causeOfWait says what a node has lost, and the worst that has befallen any other since the last healing. That other need
-// not be in the group that waits, so a wait beside a crash may be needless too.
-func (n *nemesis) causeOfWait(node string) string {
-	loss := "an empty, old or failing disk"
-	if n.look(node).since.rotten {
-		loss = "rot"
-	}
-	beside := func(befallen func(sinceHealing) bool) bool {
-		return len(n.where(func(m *member) bool { return m.Name != node && befallen(m.since) })) > 0
-	}
-	switch {
-	case beside(func(s sinceHealing) bool { return s.crashed }):
-		return loss + ", beside a crash"
-	case beside(func(s sinceHealing) bool { return s.lostShards && s.restarted }):
-		return loss + ", beside another harmed disk"
-	}
-	return loss + ", beside no crash"
 }
 
 func names(status client.Status, code, culprit string) bool {
@@ -166,7 +131,7 @@ func overrulesLoss(note string) bool {
 	return strings.Contains(note, "majorit") || strings.Contains(note, "packs") && strings.Contains(note, "lost")
 }
 
-// remove is `node rm`. A node that runs on a new disk stays a member. Within the protection nothing may depend on the node,
+// remove is `node rm`, for a node that was destroyed or drained. Within the protection nothing may depend on the node,
 // so force is only for one of several that are gone, when groups that wait for the others cannot count their packs.
 func (n *nemesis) remove(node string) error {
 	var awaited []string

@@ -70,8 +70,8 @@ type sinceHealing struct {
 	lostShards, lostReplicas bool
 	// rotten says that only a scrub may find the loss, and failed that its disk gave errors, so that it may ask for a restart.
 	rotten, failed bool
-	// restarted says that it may have been on probation, and crashed that it was ended with no clean stop.
-	restarted, crashed bool
+	// restarted says that it may have opened its parts anew.
+	restarted bool
 	// fragile says that its disk gave errors when it may have been starting, as a new incarnation too.
 	fragile bool
 	// badLog says that its Raft log has rotted, or lay on a disk whose reads failed.
@@ -172,7 +172,7 @@ func (n *nemesis) end(who string, how ending, nodes ...string) {
 		}
 		err = errors.Join(err, n.site.Kill(node))
 		n.edit(node, func(m *member) {
-			m.running, m.paused, m.since.crashed = false, false, m.since.crashed || was.running && how != byStop
+			m.running, m.paused = false, false
 		})
 		n.noteOut(node, string(how), begun)
 		return err

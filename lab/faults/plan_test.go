@@ -56,20 +56,6 @@ func TestWhatASiteCannotDoIsNeitherDrawnNorAccepted(t *testing.T) {
 	}
 }
 
-func TestAWaitIsPutDownToWhatBefellTheOtherNodes(t *testing.T) {
-	lost := sinceHealing{lostShards: true, lostReplicas: true, restarted: true, crashed: true}
-	for want, other := range map[string]sinceHealing{
-		"beside a crash":             {restarted: true, crashed: true},
-		"beside another harmed disk": {restarted: true, lostShards: true},
-		"beside no crash":            {restarted: true},
-	} {
-		n := &nemesis{members: []*member{{Node: Node{Name: "a"}, since: lost}, {Node: Node{Name: "b"}, since: other}}}
-		if got := n.causeOfWait("a"); got != "an empty, old or failing disk, "+want {
-			t.Errorf("%+v gives %q", other, got)
-		}
-	}
-}
-
 func TestLossesStayWithinOneNodesReplicasAndThePacksSpareShards(t *testing.T) {
 	n := &nemesis{spare: 2}
 	for _, name := range []string{"a", "b", "c"} {

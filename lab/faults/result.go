@@ -23,7 +23,7 @@ type Result struct {
 	Faults map[string]int
 	// Healings counts the times that the cluster became whole again, and Extensions the rounds that were added since too little had succeeded.
 	Healings, Extensions int
-	// Waits counts the waits under rule 8 that the operator saw, and gave `node rm` for, by cause.
+	// Waits counts the waits under rule 8 for nodes that never return, which alone need `node rm`, by cause.
 	Waits map[string]int
 	// Wipes counts the disks that were emptied or destroyed, and Probes the times that a namespace had to answer or to refuse.
 	Wipes, Probes int

@@ -77,7 +77,7 @@ func Run(ctx context.Context, site Site, config Config) *Result {
 }
 
 func (n *nemesis) begin(ctx context.Context, config Config) (err error) {
-	watch := check.Config{Seed: config.Seed, Transport: n.site.Transport(), Load: config.Load, Log: n.log}
+	watch := check.Config{Seed: config.Seed, Transport: n.site.Transport(), Credentials: n.site.Credentials(), Load: config.Load, Log: n.log}
 	for _, node := range n.site.Nodes() {
 		n.members = append(n.members, &member{Node: node, running: true})
 		n.quota[node.Zone]++

@@ -64,7 +64,7 @@ func (s *scene) returnWith(node string, change func(node string)) {
 
 // forgetfulVoter has a voter return without commits that only it and the keepers have. The keepers are out of reach,
 // and those who were left behind are let back in, so that a vote or an answer from the old disk would undo the commits.
-// It may be hidden from its watchers too, so that only its probation stands in the way.
+// It may be hidden from its watchers too, so that only its recovery stands in the way.
 func forgetfulVoter(s *scene) {
 	node, found := s.victim(true, pick(s.dice, s.voters, s.shuffled(s.voters)))
 	if !found || len(s.voters) < 3 {

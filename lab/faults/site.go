@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/lab/rig"
 )
 
@@ -28,6 +29,8 @@ type Site interface {
 	Nodes() []Node
 	// Transport is the clients' way to the nodes' URLs, which no Link affects. Nil means TCP.
 	Transport() http.RoundTripper
+	// Credentials have the key that S3 requests are signed with. They are empty where the nodes ask for none.
+	Credentials() client.Config
 
 	// Add makes a blank node that is told of the others, and does not start it. It may fail with ErrNoRoom.
 	Add(zone string) (Node, error)

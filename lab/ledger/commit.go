@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/content"
 	"github.com/tidewater-imaging/varve/lab/target"
 	"github.com/tidewater-imaging/varve/lab/workload"
@@ -61,7 +61,7 @@ func (n *Namespace) Begin(writes []Write, condition string) (*Commit, *target.Co
 	for i := range writes {
 		w := &writes[i]
 		p := n.place(w.Key.Slot)
-		p.open = append(p.open, openWrite{c, w})
+		n.openAt[w.Key.Slot] = append(n.openAt[w.Key.Slot], openWrite{c, w})
 		if w.Key.Serial == 0 {
 			w.ifVersion = p.learned
 		}
@@ -130,9 +130,9 @@ func (n *Namespace) acknowledge(c *Commit, version uint64) {
 		switch {
 		case w.Key.Serial != 0:
 		case w.Delete:
-			n.places[w.Key.Slot].learn(0, version)
+			n.known(w.Key.Slot).learn(0, version)
 		default:
-			n.places[w.Key.Slot].learn(version, version)
+			n.known(w.Key.Slot).learn(version, version)
 		}
 	}
 }
@@ -149,8 +149,8 @@ func (n *Namespace) learnFromFailure(c *Commit, failure *errs.Error) {
 	case errs.Conflict:
 		n.head = max(n.head, failure.GetHead())
 		for _, path := range failure.GetPaths() {
-			if key, ok := n.ledger.Tree.Key(path.GetPath()); ok && key.Serial == 0 && n.places[key.Slot] != nil {
-				n.places[key.Slot].learn(path.GetVersion(), failure.GetHead())
+			if key, ok := n.ledger.Tree.Key(path.GetPath()); ok && key.Serial == 0 && n.known(key.Slot) != nil {
+				n.known(key.Slot).learn(path.GetVersion(), failure.GetHead())
 			}
 		}
 		if c.condition == workload.NoCondition {
@@ -182,16 +182,16 @@ func (n *Namespace) apply(c *Commit, version uint64) {
 	}
 	for i := range c.writes {
 		w := &c.writes[i]
-		n.insert(n.places[w.Key.Slot], w.Key, c.write(w, version))
+		n.insert(n.known(w.Key.Slot), w.Key, c.write(w, version))
 	}
 }
 
 func (n *Namespace) close(c *Commit) {
 	n.open--
 	for _, w := range c.writes {
-		p := n.places[w.Key.Slot]
-		if p.open = slices.DeleteFunc(p.open, func(o openWrite) bool { return o.commit == c }); len(p.open) == 0 {
-			p.open = nil
+		slot := w.Key.Slot
+		if n.openAt[slot] = slices.DeleteFunc(n.openAt[slot], func(o openWrite) bool { return o.commit == c }); len(n.openAt[slot]) == 0 {
+			delete(n.openAt, slot)
 		}
 	}
 }

@@ -13,14 +13,16 @@ import (
 // has only its bytes and its label checked.
 const maxHistory = 1024
 
+// earlierCommit stands for the serial of an earlier run's commit, which only its version identifies.
+const earlierCommit = math.MaxUint32
+
 // place is what has happened at one slot since the preload.
 type place struct {
 	// writes is the common path's history, by version. It is complete from forgottenBelow on.
-	writes         []write
+	writes         list
 	forgottenBelow uint64
 	// beside holds the new paths, by serial. Each is written once.
-	beside []newPath
-	open   []openWrite
+	beside list
 	// learned is the common path's version, 0 for absent, as of the namespace's version learnedAt.
 	learned, learnedAt uint64
 	// A read at version seenAt found the write of seenVersion, so none may turn out to lie between the two.
@@ -83,32 +85,45 @@ func (w window) String() string {
 	return fmt.Sprintf("after version %d was acknowledged", w.from)
 }
 
-// initial returns a slot's state after the preload. Another generator's has version 0.
+// initial returns a slot's state after the preload. Its version is 0 unless this generator preloaded it.
 func (n *Namespace) initial(slot uint32) write {
 	c, ok := n.Preload(slot)
 	w := write{deleted: !ok, size: c.Size}
 	switch {
 	case !n.ledger.config.Abilities.Versioned:
 		w.version = n.preloaded
-	case ok && n.ledger.Owns(slot):
+	case ok && n.ledger.Owns(slot) && n.adopted == nil:
 		w.version = n.batches[n.batchesUpTo(slot)-1].version
 	}
 	return w
 }
 
-func (n *Namespace) place(slot uint32) *place {
-	p := n.places[slot]
-	if p == nil {
-		first := n.initial(slot)
-		p = &place{writes: append(make([]write, 0, 2), first), learned: first.version}
-		n.places[slot] = p
+// known returns a slot's place, or nil if nothing was ever sent there.
+func (n *Namespace) known(slot uint32) *place {
+	if l, ok := n.placeOf[slot]; ok {
+		return &n.places.items(l)[0]
 	}
-	return p
+	return nil
 }
 
-func (p *place) find(serial uint32) (int, bool) {
-	i := sort.Search(len(p.beside), func(i int) bool { return p.beside[i].serial >= serial })
-	return i, i < len(p.beside) && p.beside[i].serial == serial
+func (n *Namespace) place(slot uint32) *place {
+	if p := n.known(slot); p != nil {
+		return p
+	}
+	var p place
+	first := n.first(slot)
+	if n.writes.insert(&p.writes, 0, first); !first.deleted {
+		p.learned = first.version
+	}
+	var l list
+	n.places.insert(&l, 0, p)
+	n.placeOf[slot] = l
+	return &n.places.items(l)[0]
+}
+
+func find(beside []newPath, serial uint32) (int, bool) {
+	i := sort.Search(len(beside), func(i int) bool { return beside[i].serial >= serial })
+	return i, i < len(beside) && beside[i].serial == serial
 }
 
 // upTo returns the number of writes at or below a version.
@@ -133,18 +148,20 @@ func (n *Namespace) judge(what string, key workload.Key, s sighting, when window
 
 // history returns the known writes of a path, and its place if that may hold more.
 func (n *Namespace) history(key workload.Key, when window) ([]write, *place) {
-	p := n.places[key.Slot]
-	if when.to <= n.preloaded {
-		p = nil
-	}
+	p := n.known(key.Slot)
 	switch {
-	case key.Serial == 0 && p == nil:
+	case when.to <= n.preloaded && key.Serial == 0:
 		return []write{n.initial(key.Slot)}, nil
+	case when.to <= n.preloaded:
+		p = nil
+	case key.Serial == 0 && p == nil:
+		return []write{n.first(key.Slot)}, nil
 	case key.Serial == 0:
-		return p.writes, p
+		return n.writes.items(p.writes), p
 	case p != nil:
-		if i, ok := p.find(key.Serial); ok {
-			return []write{{deleted: true}, p.beside[i].write}, p
+		beside := n.newPaths.items(p.beside)
+		if i, ok := find(beside, key.Serial); ok {
+			return []write{{deleted: true}, beside[i].write}, p
 		}
 	}
 	return []write{{deleted: true}}, p
@@ -164,14 +181,16 @@ func (n *Namespace) explains(key workload.Key, s sighting, when window) bool {
 			return true
 		}
 	}
-	return p != nil && n.openExplains(p, key, s, window{oldest, when.to})
+	return p != nil && n.openExplains(key, s, window{oldest, when.to})
 }
 
-// othersExplain reports whether another generator could have left the path as it was seen.
+// othersExplain reports whether another generator, or an earlier run, could have left the path as it was seen.
 func (n *Namespace) othersExplain(key workload.Key, s sighting) bool {
 	l := n.ledger
 	index := l.Tree.Index(key.Slot)
 	switch {
+	case key.Serial != 0 && key.Serial <= l.adoptedSerial:
+		return true
 	case l.Owns(key.Slot):
 		return false
 	case key.Serial != 0:
@@ -217,13 +236,13 @@ func (n *Namespace) matches(key workload.Key, w write, s sighting) bool {
 	if w.deleted || !s.present {
 		return w.deleted && !s.present
 	}
-	return (s.size < 0 || s.size == w.size) && (!s.labelled || s.commit == w.commit)
+	return (s.size < 0 || s.size == w.size) && (!s.labelled || s.commit == w.commit || w.commit == earlierCommit)
 }
 
 // openExplains reports whether a write in flight or in doubt, applied within the window, would explain the sighting.
 // A file's label proves which one it was. Then all of that commit has been applied, and is expected from here on.
-func (n *Namespace) openExplains(p *place, key workload.Key, s sighting, applied window) bool {
-	for _, o := range p.open {
+func (n *Namespace) openExplains(key workload.Key, s sighting, applied window) bool {
+	for _, o := range n.openAt[key.Slot] {
 		w := o.commit.write(o.Write, 0)
 		tooOld := s.version != 0 && (s.version <= applied.from || s.version <= w.began)
 		if o.Key != key || w.began >= applied.to || tooOld {
@@ -243,8 +262,8 @@ func (n *Namespace) openExplains(p *place, key workload.Key, s sighting, applied
 // insert adds a write to its path's history, and checks it against its neighbours there.
 func (n *Namespace) insert(p *place, key workload.Key, w write) {
 	if key.Serial != 0 {
-		i, _ := p.find(key.Serial)
-		p.beside = slices.Insert(p.beside, i, newPath{key.Serial, w})
+		i, _ := find(n.newPaths.items(p.beside), key.Serial)
+		n.newPaths.insert(&p.beside, i, newPath{key.Serial, w})
 		return
 	}
 	if p.seenVersion < w.version && w.version <= p.seenAt {
@@ -254,25 +273,26 @@ func (n *Namespace) insert(p *place, key workload.Key, w write) {
 	if w.version < p.forgottenBelow {
 		return
 	}
-	i := upTo(p.writes, w.version)
-	p.writes = slices.Insert(p.writes, i, w)
-	for next := max(i, 1); next <= i+1 && next < len(p.writes); next++ {
-		n.checkCondition(p, key, p.writes[next-1], p.writes[next])
+	i := upTo(n.writes.items(p.writes), w.version)
+	n.writes.insert(&p.writes, i, w)
+	writes := n.writes.items(p.writes)
+	for next := max(i, 1); next <= i+1 && next < len(writes); next++ {
+		n.checkCondition(key, writes[next-1], writes[next])
 	}
-	if len(p.writes) > maxHistory {
-		p.writes = slices.Delete(p.writes, 0, maxHistory/2)
-		p.forgottenBelow = p.writes[0].version
+	if len(writes) > maxHistory {
+		p.forgottenBelow = writes[maxHistory/2].version
+		n.writes.dropFirst(&p.writes, maxHistory/2)
 	}
 }
 
 // checkCondition checks a write's condition against the newest write known before it. Unknown ones may lie between.
-func (n *Namespace) checkCondition(p *place, key workload.Key, before, w write) {
+func (n *Namespace) checkCondition(key workload.Key, before, w write) {
 	switch {
 	case !w.conditional:
 		return
 	case w.ifVersion != 0 && before.version <= w.ifVersion:
 		return
-	case w.ifVersion == 0 && (before.deleted || slices.ContainsFunc(p.open, func(o openWrite) bool { return o.Delete })):
+	case w.ifVersion == 0 && (before.deleted || slices.ContainsFunc(n.openAt[key.Slot], func(o openWrite) bool { return o.Delete })):
 		return
 	}
 	n.Wrongf("version %d wrote %s on the condition that it was at version %d, but version %d had changed it",

@@ -49,6 +49,8 @@ type Ledger struct {
 	// changesKept is the number of versions over which a diff is checked for paths that it leaves out.
 	changesKept              int64
 	commitSerial, pathSerial atomic.Uint32
+	// adoptedSerial is the last that earlier runs gave to a new path.
+	adoptedSerial uint32
 
 	mu       sync.Mutex
 	wrong    int64
@@ -63,14 +65,22 @@ type Namespace struct {
 
 	mu      sync.Mutex
 	batches []batch
-	// preloaded is the version of the preload's snapshot.
-	preloaded uint64
+	// adopted has this generator's paths by index, if earlier runs have used the namespace. There are no batches then.
+	adopted []adopted
+	// preloaded is the version of the preload's snapshot, and started the head before this run's own writes.
+	preloaded, started uint64
 	// floor is the newest version known to exist. Whatever starts now must see it.
 	// For a store without versions it counts acknowledgements, which orders them just as well.
 	floor uint64
 	// head is the newest version learned from a commit or a conflict, which is what a condition names.
-	head   uint64
-	places map[uint32]*place
+	head uint64
+	// placeOf finds a slot among the places, whose lists lie in the other two slabs.
+	placeOf  map[uint32]list
+	places   slab[place]
+	writes   slab[write]
+	newPaths slab[newPath]
+	// openAt holds the writes in flight or in doubt, by slot.
+	openAt map[uint32][]openWrite
 	// open counts the commits in flight or in doubt.
 	open uint64
 	// made holds the versions that commits have made, and won those that a winning condition on the head named.
@@ -104,7 +114,7 @@ func New(config Config) *Ledger {
 	for i := range config.Workload.Namespaces {
 		l.Namespaces = append(l.Namespaces, &Namespace{
 			Name: fmt.Sprintf("%s-%d", config.Run, i), ledger: l, number: uint64(i),
-			places: map[uint32]*place{}, made: versionSet{}, won: versionSet{},
+			placeOf: map[uint32]list{}, openAt: map[uint32][]openWrite{}, made: versionSet{}, won: versionSet{},
 		})
 	}
 	return l
@@ -181,7 +191,7 @@ func (n *Namespace) Start(preloaded uint64) {
 	if preloaded < n.floor {
 		n.Wrongf("the snapshot after the preload is of version %d, though %d had been acknowledged", preloaded, n.floor)
 	}
-	n.preloaded, n.floor, n.head = preloaded, preloaded, preloaded
+	n.preloaded, n.started, n.floor, n.head = preloaded, preloaded, preloaded, preloaded
 	n.remember(preloaded)
 }
 

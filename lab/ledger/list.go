@@ -90,12 +90,13 @@ func (n *Namespace) checkSlotGap(from workload.Key, endSerial uint32, when windo
 	if from.Serial == 0 && !n.judge("a listing", from, sighting{}, when) {
 		return false
 	}
-	p := n.places[from.Slot]
+	p := n.known(from.Slot)
 	if p == nil {
 		return true
 	}
-	for i, _ := p.find(from.Serial); i < len(p.beside) && p.beside[i].serial < endSerial; i++ {
-		if !n.judge("a listing", workload.Key{Slot: from.Slot, Serial: p.beside[i].serial}, sighting{}, when) {
+	beside := n.newPaths.items(p.beside)
+	for i, _ := find(beside, from.Serial); i < len(beside) && beside[i].serial < endSerial; i++ {
+		if !n.judge("a listing", workload.Key{Slot: from.Slot, Serial: beside[i].serial}, sighting{}, when) {
 			return false
 		}
 	}

@@ -135,7 +135,7 @@ func (n *Namespace) checkVersion(v View, key workload.Key, at uint64, s sighting
 	if !ok || !n.checkStamp(key, s, at) || !n.judge("a read", key, s, when) {
 		return false
 	}
-	if p := n.places[key.Slot]; p != nil && key.Serial == 0 && at > p.seenAt {
+	if p := n.known(key.Slot); p != nil && key.Serial == 0 && at > p.seenAt {
 		p.seenVersion, p.seenAt = s.version, at
 	}
 	return true

@@ -77,7 +77,7 @@ func (n *Namespace) mayHaveExpired(v View) bool {
 func (n *Namespace) Back(versions uint64) View {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	oldest := n.preloaded
+	oldest := n.started
 	if n.expires() {
 		retained := n.floor - min(n.floor, n.keepVersions()-1)
 		if young, ok := n.oldestYoung(); ok {

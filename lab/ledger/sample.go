@@ -31,15 +31,15 @@ func (l *Ledger) Sample(limit int, random *rand.Rand) (sample []Path, of int64) 
 func (n *Namespace) offer(touched, untouched *reservoir) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for slot, p := range n.places {
+	for slot := range n.placeOf {
 		touched.offer(Path{n, workload.Key{Slot: slot}})
-		for _, beside := range p.beside {
+		for _, beside := range n.newPaths.items(n.known(slot).beside) {
 			touched.offer(Path{n, workload.Key{Slot: slot, Serial: beside.serial}})
 		}
 	}
 	config := &n.ledger.config
 	for index := config.Part; index < config.Workload.Preload.FilesPerNamespace; index += config.Parts {
-		if slot := n.ledger.Tree.Slot(index); n.places[slot] == nil {
+		if slot := n.ledger.Tree.Slot(index); n.known(slot) == nil {
 			untouched.offer(Path{n, workload.Key{Slot: slot}})
 		}
 	}

@@ -118,7 +118,7 @@ func (t *trial) newGroup(number int, w *workload.Group) *group {
 
 // seed makes a group's draws the same on every run of a workload, and unlike any other group's, part's or trial's.
 func (t *trial) seed(g *group) uint64 {
-	return content.Mix(uint64(t.workload.Seed), uint64(g.number), uint64(t.Part), t.trials)
+	return content.Mix(uint64(t.workload.Seed), uint64(g.number), uint64(t.Part), t.trials+t.earlier)
 }
 
 // warm does what a job that had been running for long would have done already: it connects, and

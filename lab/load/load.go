@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/lab/ledger"
@@ -38,6 +39,10 @@ type Config struct {
 	// Duration replaces the workload's own.
 	Duration time.Duration
 	FindMax  bool
+	// Ladder, if set, replaces Load: a run is made at each of its loads in turn, until one does not hold.
+	Ladder []float64
+	// Keep names the preload, so that later runs with that name use it, and what was written since, and make none.
+	Keep string
 	// Rest is the pause after the preload, in which the store can finish what that has left it to do.
 	Rest time.Duration
 	// This generator is number Part, from 0, of Parts. Those with the same settings and the same Meeting find
@@ -56,7 +61,9 @@ type Config struct {
 	ReadBackTime  time.Duration
 	// MetricsURLs replace the pages that the target names.
 	MetricsURLs []string
-	Log         *slog.Logger
+	// OnTrial is given the totals of all generators after each trial of a search or a ladder.
+	OnTrial func(*report.Report)
+	Log     *slog.Logger
 }
 
 func (c *Config) fillIn() {
@@ -79,7 +86,7 @@ type run struct {
 	abilities  target.Abilities
 	meeting    *meeting
 	ledger     *ledger.Ledger
-	secret     uint64
+	dataset    dataset
 	duplicates *duplicates
 	snapshots  snapshots
 	// largestFile is in bytes.
@@ -88,6 +95,12 @@ type run struct {
 	scratch sync.Pool
 	// trials counts the timed parts so far, so that none repeats the draws of another.
 	trials uint64
+	// Where earlier runs have used the namespaces, tag sets this one's keys and snapshots apart, and earlier its draws.
+	tag     string
+	earlier uint64
+	// These tell how the steps outside the timed part are going.
+	progressedUnixNs, retries atomic.Int64
+	lastFailure               atomic.Pointer[string]
 }
 
 // Run performs the workload. A wrong answer is no error: it is in the report.
@@ -101,6 +114,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if r.FindMax && !r.hasJudgedGroup() {
 		return nil, errors.New("no group publishes under 256 KiB, so every load holds and there is no highest")
 	}
+	if r.Keep != "" && !r.abilities.Adoptable {
+		return nil, errors.New("a preload cannot be kept in " + r.abilities.Name)
+	}
 	if _, err := r.connectionsPerJob(r.Load); err != nil {
 		return nil, err
 	}
@@ -108,10 +124,6 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 		return nil, err
 	}
 	defer r.meeting.conn.Close()
-	r.secret = r.meeting.secret
-	r.ledger = ledger.New(ledger.Config{
-		Workload: w, Abilities: r.abilities, Run: r.meeting.run, Secret: r.secret, Part: r.Part, Parts: r.Parts,
-	})
 	result, err := r.perform(ctx)
 	if err != nil {
 		r.meeting.leave(ctx, err)
@@ -120,14 +132,29 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 }
 
 func (r *run) perform(ctx context.Context) (*report.Report, error) {
-	if err := r.preload(ctx); err != nil {
+	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
 	sleep(ctx, r.Rest)
-	if r.FindMax {
+	if r.FindMax || len(r.Ladder) > 0 {
 		return r.findMax(ctx)
 	}
 	return r.trial(ctx, r.Load, r.Duration)
+}
+
+// prepare fills the namespaces, or finds them filled.
+func (r *run) prepare(ctx context.Context) (err error) {
+	if r.dataset, err = r.findDataset(ctx); err != nil {
+		return err
+	}
+	r.ledger = ledger.New(ledger.Config{
+		Workload: r.workload, Abilities: r.abilities, Run: r.dataset.Run, Secret: r.dataset.Secret, Part: r.Part, Parts: r.Parts,
+	})
+	if !r.dataset.Preloaded {
+		return r.preload(ctx)
+	}
+	r.tag, r.earlier = r.meeting.run+"-", r.meeting.secret
+	return r.adopt(ctx)
 }
 
 func (r *run) hasJudgedGroup() bool {

@@ -14,23 +14,25 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/target"
 )
 
 const (
 	// meetingNamespace holds the small files through which generators find and wait for each other.
 	meetingNamespace = "lab-meeting"
-	meetingFormat    = 1
-	maxLetterBytes   = 16 << 20
+	meetingFormat    = 2
+	maxLetterBytes   = 1 << 30
 
 	joinPoll = 100 * time.Millisecond
-	// stepPoll is about how far apart the generators start.
-	stepPoll     = 10 * time.Millisecond
+	// A part looks for a letter again after a twentieth of the time that it has waited, within these bounds.
+	leastPoll, mostPoll = 10 * time.Millisecond, 250 * time.Millisecond
+	// mostLead is how far ahead the start is set, so that every part has heard of it by then.
+	mostLead     = 3 * time.Second
 	leaveTimeout = 3 * time.Second
 )
 
-// meeting keeps the generators of one run in step. They talk only through the store, and need no common clock.
+// meeting keeps the generators of one run in step. They talk only through the store.
 // A lone generator has a meeting too, which writes nothing.
 type meeting struct {
 	r    *run
@@ -84,22 +86,22 @@ func (m *meeting) join(ctx context.Context, own card) ([]byte, error) {
 	r := m.r
 	ctx, cancel := context.WithTimeout(ctx, r.MeetTimeout)
 	defer cancel()
-	if err := r.persist(ctx, 0, func(ctx context.Context) error { return m.conn.Create(ctx, meetingNamespace, target.Settings{}) }); err != nil {
+	if err := m.create(ctx); err != nil {
 		return nil, err
 	}
 	// Only generators that would do the same thing meet.
-	room := fmt.Sprintf("join/%x", hashOf(r.Meeting, r.workload, r.Load, r.Duration, r.FindMax, r.Parts)[:8])
+	room := fmt.Sprintf("join/%x", hashOf(r.Meeting, r.workload, r.Load, r.Duration, r.FindMax, r.Ladder, r.Keep, r.Parts)[:8])
 	r.Log.Info("waiting for the other parts", "parts", r.Parts, "room", room)
 	for changed := true; ; {
 		if changed {
-			if err := write(ctx, m, room, letter[card]{Body: own}); err != nil {
+			if err := write(ctx, m, m.own(room), letter[card]{Body: own}); err != nil {
 				return nil, err
 			}
 		}
 		cards, names := make([]card, r.Parts), make([]string, r.Parts)
 		for part := range cards {
 			var err error
-			if cards[part], err = await[card](ctx, m, room, part, joinPoll); err != nil {
+			if cards[part], err = await[card](ctx, m, room, part); err != nil {
 				return nil, err
 			}
 			names[part] = cards[part].Name
@@ -127,9 +129,9 @@ func exchange[Body any](ctx context.Context, m *meeting, own Body) ([]Body, erro
 	ctx, cancel := context.WithTimeout(ctx, m.r.MeetTimeout)
 	defer cancel()
 	room := m.nextRoom()
-	err := write(ctx, m, room, letter[Body]{Body: own})
+	err := write(ctx, m, m.own(room), letter[Body]{Body: own})
 	for part := 0; err == nil && part < len(all); part++ {
-		all[part], err = await[Body](ctx, m, room, part, stepPoll)
+		all[part], err = await[Body](ctx, m, room, part)
 	}
 	return all, err
 }
@@ -140,12 +142,45 @@ func (m *meeting) wait(ctx context.Context) error {
 	return err
 }
 
+// deal gives each generator a value of its own, and returns those that they have given to this one.
+func deal[Body any](ctx context.Context, m *meeting, values []Body) ([]Body, error) {
+	if m.r.Parts == 1 {
+		return values, nil
+	}
+	room := func(to int) string { return fmt.Sprintf("%s/%d-to-%d", m.run, m.steps, to) }
+	for to, value := range values {
+		if err := write(ctx, m, m.own(room(to)), letter[Body]{Body: value}); err != nil {
+			return nil, err
+		}
+	}
+	inbox, all := room(m.r.Part), make([]Body, m.r.Parts)
+	err := m.wait(ctx)
+	for part := 0; err == nil && part < len(all); part++ {
+		all[part], err = await[Body](ctx, m, inbox, part)
+	}
+	return all, err
+}
+
+// awaitStart returns at the same moment in every generator, as far as their clocks agree. One whose clock is far
+// behind does not hold back for longer than the lead.
+func (m *meeting) awaitStart(ctx context.Context, duration time.Duration) error {
+	if m.r.Parts == 1 {
+		return nil
+	}
+	lead := min(duration/5, mostLead)
+	ready, err := exchange(ctx, m, time.Now())
+	if err == nil {
+		sleep(ctx, min(time.Until(slices.MaxFunc(ready, time.Time.Compare).Add(lead)), lead))
+	}
+	return err
+}
+
 // leave tells the others, if the store still answers, not to wait for this generator.
 func (m *meeting) leave(ctx context.Context, cause error) {
 	if m.r.Parts > 1 {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 		defer cancel()
-		_ = write(ctx, m, m.nextRoom(), letter[any]{Failed: cause.Error()})
+		_ = write(ctx, m, m.own(m.nextRoom()), letter[any]{Failed: cause.Error()})
 	}
 }
 
@@ -154,46 +189,59 @@ func (m *meeting) nextRoom() string {
 	return fmt.Sprintf("%s/%d", m.run, m.steps)
 }
 
-func write[Body any](ctx context.Context, m *meeting, room string, l letter[Body]) error {
+// own returns the path of this generator's letter in a room.
+func (m *meeting) own(room string) string { return fmt.Sprint(room, "/", m.r.Part) }
+
+func write[Body any](ctx context.Context, m *meeting, path string, l letter[Body]) error {
 	l.Format = meetingFormat
 	data, err := json.Marshal(l)
 	if err != nil {
 		return err
 	}
-	change := target.Change{Path: fmt.Sprint(room, "/", m.r.Part), Data: bytes.NewReader(data), Size: int64(len(data)), Label: "letter"}
-	return m.r.persist(ctx, 0, func(ctx context.Context) error {
+	change := target.Change{Path: path, Data: bytes.NewReader(data), Size: int64(len(data)), Label: "letter"}
+	return m.r.persist(ctx, change.Size, func(ctx context.Context) error {
 		_, err := m.conn.Commit(ctx, &target.Commit{Namespace: meetingNamespace, Changes: []target.Change{change}})
 		return err
 	})
 }
 
 // await returns a part's letter once it is there.
-func await[Body any](ctx context.Context, m *meeting, room string, part int, poll time.Duration) (Body, error) {
-	var l letter[Body]
+func await[Body any](ctx context.Context, m *meeting, room string, part int) (Body, error) {
+	path, start := fmt.Sprint(room, "/", part), time.Now()
+	l, err := read[Body](ctx, m, path)
+	for errs.Is(err, errs.NotFound) && sleep(ctx, min(max(time.Since(start)/20, leastPoll), mostPoll)) {
+		l, err = read[Body](ctx, m, path)
+	}
+	switch {
+	case err != nil:
+		err = fmt.Errorf("no word from part %d: %w", part, cmp.Or(ctx.Err(), err))
+	case l.Failed != "":
+		err = fmt.Errorf("part %d has failed: %s", part, l.Failed)
+	}
+	return l.Body, err
+}
+
+func read[Body any](ctx context.Context, m *meeting, path string) (l letter[Body], err error) {
 	var data []byte
-	read := func(ctx context.Context) error {
-		file, err := m.conn.Read(ctx, target.Read{Namespace: meetingNamespace, Path: fmt.Sprint(room, "/", part)})
+	err = m.r.persist(ctx, 0, func(ctx context.Context) error {
+		file, err := m.conn.Read(ctx, target.Read{Namespace: meetingNamespace, Path: path})
 		if err != nil {
 			return err
 		}
 		defer file.Body.Close()
 		data, err = io.ReadAll(io.LimitReader(file.Body, maxLetterBytes))
 		return err
-	}
-	err := m.r.persist(ctx, 0, read)
-	for errs.Is(err, errs.NotFound) && sleep(ctx, poll) {
-		err = m.r.persist(ctx, 0, read)
-	}
+	})
 	if err == nil {
 		err = json.Unmarshal(data, &l)
 	}
-	switch {
-	case err != nil:
-		err = fmt.Errorf("no word from part %d: %w", part, cmp.Or(ctx.Err(), err))
-	case l.Format != meetingFormat:
-		err = fmt.Errorf("part %d writes format %d, and this program reads %d", part, l.Format, meetingFormat)
-	case l.Failed != "":
-		err = fmt.Errorf("part %d has failed: %s", part, l.Failed)
+	if err == nil && l.Format != meetingFormat {
+		err = fmt.Errorf("%s is in format %d, and this program reads %d", path, l.Format, meetingFormat)
 	}
-	return l.Body, err
+	return l, err
+}
+
+// create makes the meeting's namespace, unless it is there.
+func (m *meeting) create(ctx context.Context) error {
+	return m.r.persist(ctx, 0, func(ctx context.Context) error { return m.conn.Create(ctx, meetingNamespace, target.Settings{}) })
 }

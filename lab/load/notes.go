@@ -32,7 +32,7 @@ func (r *run) notes() []string {
 		notes = append(notes, `no group publishes under 256 KiB, so "holds" says nothing about latency`)
 	}
 	if r.Parts > 1 {
-		notes = append(notes, "the servers' figures are measured by part 0 (or N) alone")
+		notes = append(notes, "each part reads the figures of some of the servers, and merging adds them up")
 	}
 	return append(notes, r.abilities.Notes...)
 }

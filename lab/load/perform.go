@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/ledger"
 	"github.com/tidewater-imaging/varve/lab/report"
 	"github.com/tidewater-imaging/varve/lab/schedule"

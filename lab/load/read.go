@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/ledger"
 	"github.com/tidewater-imaging/varve/lab/target"
 	"github.com/tidewater-imaging/varve/lab/workload"

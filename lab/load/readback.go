@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/ledger"
 	"github.com/tidewater-imaging/varve/lab/report"
 	"github.com/tidewater-imaging/varve/lab/target"
@@ -20,7 +20,7 @@ const pinnedEvery = 10
 // readBack reads this generator's paths once more, whole. The sample is in random order, so it stays a
 // random one if time runs out.
 func (t *trial) readBack(ctx context.Context, result *report.ReadBack) error {
-	sample, of := t.ledger.Sample(t.ReadBackFiles, rand.New(rand.NewPCG(t.secret, t.trials)))
+	sample, of := t.ledger.Sample(t.ReadBackFiles, rand.New(rand.NewPCG(t.meeting.secret, t.trials)))
 	result.Of = of
 	t.Log.Info("reading back", "paths", len(sample), "of", of)
 	stop := time.Now().Add(t.ReadBackTime)
@@ -29,7 +29,7 @@ func (t *trial) readBack(ctx context.Context, result *report.ReadBack) error {
 		}
 	}
 	var mu sync.Mutex
-	return share(ctx, t.run, tasks, func(ctx context.Context, conn target.Conn, i int) error {
+	return share(ctx, t.run, t.SetUpJobs, tasks, func(ctx context.Context, conn target.Conn, i int) error {
 		var bytes int64
 		answered := true
 		for _, view := range t.viewsToReadBack(sample[i].Namespace, i) {

@@ -72,6 +72,16 @@ func (s search) narrow(load, step float64, duration time.Duration) (float64, err
 	return cmp.Or(held, failed), nil
 }
 
+// climb tries loads in turn, until one does not hold.
+func (s search) climb(ladder []float64) error {
+	for _, load := range ladder {
+		if ok, err := s.try(load, s.full); !ok {
+			return err
+		}
+	}
+	return nil
+}
+
 // tidy rounds a load to three digits.
 func tidy(load float64) float64 {
 	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(load, 'g', 3, 64), 64)
@@ -103,7 +113,9 @@ func (r *run) findMax(ctx context.Context) (*report.Report, error) {
 			return false, err
 		}
 		r.Log.Info("trial ended", "load", load, "duration", duration, "holds", all.Holds, "commits_per_s", all.CommitsPerS)
-		trials = append(trials, report.Trial{Load: load, DurationS: duration.Seconds(), Holds: all.Holds})
+		if trials = append(trials, all.Trial()); r.OnTrial != nil {
+			r.OnTrial(all)
+		}
 		if !all.Sound() {
 			best = nil
 			return false, errUnsound
@@ -113,10 +125,16 @@ func (r *run) findMax(ctx context.Context) (*report.Report, error) {
 		}
 		return all.Holds, nil
 	}
-	if err := s.run(); err != nil && !errors.Is(err, errUnsound) {
+	run := s.run
+	if len(r.Ladder) > 0 {
+		run = func() error { return s.climb(r.Ladder) }
+	}
+	if err := run(); err != nil && !errors.Is(err, errUnsound) {
 		return nil, err
 	}
-	best = cmp.Or(best, last)
+	if best = cmp.Or(best, last); best == nil {
+		return nil, errTooManyJobs
+	}
 	best.Trials, best.Notes = trials, append(best.Notes, notes...)
 	return best, nil
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/ledger"
 )
 
@@ -29,7 +29,7 @@ func (o *operation) snapshot(ctx context.Context) {
 	bounded, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
 	n := o.namespace
-	name, head := fmt.Sprintf("g%d-%d", o.group.number, o.snapshots.nextSerial()), n.Head()
+	name, head := fmt.Sprintf("%sg%d-%d", o.tag, o.group.number, o.snapshots.nextSerial()), n.Head()
 	version, err := o.conn.Snapshot(bounded, n.Name, name)
 	if err == nil {
 		o.snapshots.add(n, snapshot{o.group.number, n.Pinned(head, name, version)})

@@ -3,7 +3,9 @@ package load
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -11,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/meter"
 	"github.com/tidewater-imaging/varve/lab/report"
 	"github.com/tidewater-imaging/varve/lab/schedule"
@@ -59,11 +61,17 @@ func (r *run) trial(ctx context.Context, load float64, duration time.Duration) (
 
 func (t *trial) measure(ctx context.Context, result *report.Report, duration time.Duration) error {
 	defer t.disconnect()
+	// Connections that waited for a part that is still reading back would go cold.
+	if err := t.meeting.wait(ctx); err != nil {
+		return err
+	}
 	if err := t.connect(ctx, result.Load); err != nil {
 		return err
 	}
-	servers := t.findServers(ctx, result)
-	if err := t.meeting.wait(ctx); err != nil {
+	servers := meter.Connect(ctx, t.findServers(ctx, result))
+	defer servers.Close()
+	runtime.GC()
+	if err := t.meeting.awaitStart(ctx, duration); err != nil {
 		return err
 	}
 	t.Log.Info("the timed part starts", "load", result.Load, "duration", duration)
@@ -74,11 +82,16 @@ func (t *trial) measure(ctx context.Context, result *report.Report, duration tim
 	var running sync.WaitGroup
 	for _, g := range t.groups {
 		g.recorder = report.NewRecorder(start, duration)
+		for _, j := range g.jobs {
+			if conn, ok := j.conn.(target.Retrying); ok {
+				conn.OnRefusal(g.recorder.RecordRefusedAttempt)
+			}
+		}
 		if len(g.jobs) > 0 {
 			running.Go(func() { t.drive(ctx, g, start, end) })
 		}
 	}
-	running.Go(func() { meter.Measure(ctx, servers, end, result) })
+	running.Go(func() { servers.Measure(ctx, end, result) })
 	sleep(ctx, time.Until(end))
 	result.GeneratorCPUS = (ownCPU() - cpuBefore).Round(time.Millisecond).Seconds()
 	running.Wait()
@@ -121,11 +134,8 @@ func (t *trial) disconnect() {
 	}
 }
 
-// findServers returns the metrics to read. Only one generator reads them, so that none is counted twice.
+// findServers returns the metrics that this generator reads. Each server is read by one, so that none is counted twice.
 func (t *trial) findServers(ctx context.Context, result *report.Report) target.Metrics {
-	if t.Part != 0 {
-		return target.Metrics{}
-	}
 	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
 	defer cancel()
 	metrics, err := t.Target.Metrics(ctx)
@@ -139,6 +149,12 @@ func (t *trial) findServers(ctx context.Context, result *report.Report) target.M
 		}
 		result.Notes = append(result.Notes, note)
 	}
+	metrics.URLs = slices.DeleteFunc(slices.Clone(metrics.URLs), func(url string) bool {
+		if metrics.ElectionsShared {
+			return t.Part != 0
+		}
+		return int(crc32.ChecksumIEEE([]byte(url))%uint32(t.Parts)) != t.Part
+	})
 	return metrics
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidewater-imaging/varve/internal/errs"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/lab/ledger"
 	"github.com/tidewater-imaging/varve/lab/target"
 )
@@ -30,15 +30,34 @@ func (r *run) timeout(bytes int64) time.Duration {
 
 // persist repeats a step that is safe to repeat, while it fails in a way that may pass and Patience lasts.
 func (r *run) persist(ctx context.Context, bytes int64, step func(context.Context) error) error {
-	for start := time.Now(); ; {
-		attempt, cancel := context.WithTimeout(ctx, r.timeout(bytes))
+	start := time.Now()
+	return r.repeat(ctx, r.timeout(bytes), func() bool { return time.Since(start) <= r.Patience }, step)
+}
+
+// insist is persist for the long steps before the first trial, of which a store under overload finishes only some
+// at a time. It gives none up while others are being finished.
+func (r *run) insist(ctx context.Context, step func(context.Context) error) error {
+	start := time.Now()
+	err := r.repeat(ctx, max(r.Patience, r.timeout(r.abilities.BatchBytes+r.largestFile)), func() bool {
+		return time.Since(time.Unix(0, max(start.UnixNano(), r.progressedUnixNs.Load()))) <= r.Patience
+	}, step)
+	if err == nil {
+		r.progressedUnixNs.Store(time.Now().UnixNano())
+	}
+	return err
+}
+
+func (r *run) repeat(ctx context.Context, timeout time.Duration, patient func() bool, step func(context.Context) error) error {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, timeout)
 		err := step(attempt)
 		cancel()
 		mayPass := slices.Contains([]string{"", errs.Unavailable, errs.Overloaded, errs.Unknown}, errs.Code(err))
-		if err == nil || !mayPass || errors.Is(err, target.ErrCannot) || errors.Is(err, ledger.ErrWrong) || time.Since(start) > r.Patience {
+		if err == nil || !mayPass || errors.Is(err, target.ErrCannot) || errors.Is(err, ledger.ErrWrong) || !patient() {
 			return err
 		}
-		r.Log.Debug("trying again", "error", err)
+		r.retries.Add(1)
+		r.lastFailure.Store(new(err.Error()))
 		if !sleep(ctx, retryPause) {
 			return err
 		}
@@ -56,11 +75,11 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// share deals tasks out to SetUpJobs jobs, and stops at the first error.
-func share[Task any](ctx context.Context, r *run, tasks iter.Seq[Task], do func(context.Context, target.Conn, Task) error) error {
+// share deals tasks out to so many jobs, and stops at the first error.
+func share[Task any](ctx context.Context, r *run, count int, tasks iter.Seq[Task], do func(context.Context, target.Conn, Task) error) error {
 	jobs, running := errgroup.WithContext(ctx)
 	queue := make(chan Task)
-	for range r.SetUpJobs {
+	for range count {
 		jobs.Go(func() error {
 			conn, err := r.Target.Connect(running, setUpConnections)
 			if err != nil {

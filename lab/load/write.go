@@ -28,7 +28,7 @@ func (o *operation) publish(ctx context.Context) {
 	commit, request := n.Begin(writes, condition)
 	request.Protection = o.protection()
 	if o.happens(g.Resend) {
-		request.Key = fmt.Sprintf("%d-%d", o.Part, commit.Serial)
+		request.Key = fmt.Sprintf("%s%d-%d", o.tag, o.Part, commit.Serial)
 	}
 	outcome, err := o.commit(ctx, commit, request)
 	if err != nil {
@@ -49,7 +49,7 @@ func (o *operation) abandon(ctx context.Context) {
 	}
 	writes := o.drawFiles()
 	request := o.namespace.Abandon(writes)
-	request.Protection = o.protection()
+	request.Protection, request.TTL = o.protection(), time.Duration(o.group.AbandonTTLS*float64(time.Second))
 	bounded, cancel := context.WithTimeout(ctx, o.timeout(request.Bytes()))
 	defer cancel()
 	if err := o.conn.Abandon(bounded, request); err != nil {
@@ -89,7 +89,7 @@ func (o *operation) drawContent() content.Content {
 			return c
 		}
 	}
-	return content.Content{Seed: content.Mix(o.secret, o.random.Uint64()), Size: o.group.Size.Draw(o.random)}
+	return content.Content{Seed: content.Mix(o.meeting.secret, o.random.Uint64()), Size: o.group.Size.Draw(o.random)}
 }
 
 func (o *operation) copyOrDelete(ctx context.Context) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -39,17 +40,36 @@ type server struct {
 	final Values
 }
 
+// Meter has a connection to each of some servers.
+type Meter struct {
+	metrics target.Metrics
+	client  *http.Client
+}
+
+// Connect opens the connections ahead of the timed part, whose first reading would otherwise wait for them.
+func Connect(ctx context.Context, metrics target.Metrics) *Meter {
+	m := &Meter{metrics, &http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: readEvery}}
+	var connecting sync.WaitGroup
+	for _, url := range metrics.URLs {
+		connecting.Go(func() { _, _ = Read(ctx, m.client, url) }) // Measure notes a server that stays silent.
+	}
+	connecting.Wait()
+	return m
+}
+
+// Close ends the connections.
+func (m *Meter) Close() { m.client.CloseIdleConnections() }
+
 // Measure watches the servers from now until `end`, and puts their figures and any notes into the report.
-func Measure(ctx context.Context, metrics target.Metrics, end time.Time, into *report.Report) {
+func (m *Meter) Measure(ctx context.Context, end time.Time, into *report.Report) {
+	metrics := m.metrics
 	if len(metrics.URLs) == 0 {
 		return
 	}
-	client := &http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: readEvery}
-	defer client.CloseIdleConnections()
 	servers := make([]server, len(metrics.URLs))
 	var watching sync.WaitGroup
 	for i, url := range metrics.URLs {
-		watching.Go(func() { servers[i].watch(ctx, client, url, end) })
+		watching.Go(func() { servers[i].watch(ctx, m.client, url, end) })
 	}
 	watching.Wait()
 
@@ -64,7 +84,12 @@ func Measure(ctx context.Context, metrics target.Metrics, end time.Time, into *r
 		}
 	}
 	into.ServerCPUS = math.Round(sum[cpuName]*100) / 100
+	into.Counts = report.Counts{
+		Messages: sum["varve_messages_total"], Syncs: sum["varve_syncs_total"],
+		TableReads: sum["varve_table_reads_total"], TableWrites: sum["varve_table_writes_total"], CPUUs: math.Round(sum[cpuName] * 1e6),
+	}
 	into.CollectedBytes, into.RecodedBytes = int64(sum[collectedName]), int64(sum[recodedName])
+	into.HandOvers = int64(sum["varve_hand_overs_total"])
 	if into.Elections = int64(sum[metrics.Elections]); metrics.ElectionsShared {
 		into.Elections = int64(mostElections)
 	}
@@ -115,7 +140,8 @@ func (s *server) watch(ctx context.Context, client *http.Client, url string, end
 			return
 		}
 		select {
-		case <-time.After(min(time.Until(end), readEvery)):
+		// At random, or all servers would stop to answer at one moment.
+		case <-time.After(min(time.Until(end), readEvery/2+rand.N(readEvery))):
 		case <-ctx.Done():
 			return
 		}

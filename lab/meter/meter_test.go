@@ -37,7 +37,7 @@ func TestOnlyWhatServersDidInTheTimedPartCountsEvenAcrossARestart(t *testing.T) 
 		steady, restarted := serve(t, page(1, 100, 10), page(1, 104, 12)), serve(t, page(1, 1, 1), page(50, 2, 3))
 		metrics := target.Metrics{URLs: []string{steady, restarted, "http://127.0.0.1:1"}, Elections: "elections", ElectionsShared: shared}
 		var r report.Report
-		Measure(t.Context(), metrics, time.Now().Add(time.Second), &r)
+		(&Meter{metrics, http.DefaultClient}).Measure(t.Context(), time.Now().Add(time.Second), &r)
 		if r.ServerCPUS != 6 || r.Elections != elections || r.CollectedBytes != 12 {
 			t.Errorf("got %v s of CPU, %d elections and %d bytes", r.ServerCPUS, r.Elections, r.CollectedBytes)
 		}
@@ -50,7 +50,7 @@ func TestOnlyWhatServersDidInTheTimedPartCountsEvenAcrossARestart(t *testing.T) 
 func TestUpkeepsPaceIsThatOfTheWorstServerAtTheEnd(t *testing.T) {
 	urls := []string{serve(t, "overdue 60\n", "overdue 1\n"), serve(t, "overdue 0\n", "overdue 7.5\n"), serve(t, "overdue 99\n", "other 1\n")}
 	var r report.Report
-	Measure(t.Context(), target.Metrics{URLs: urls, Overdue: "overdue"}, time.Now().Add(time.Second), &r)
+	(&Meter{target.Metrics{URLs: urls, Overdue: "overdue"}, http.DefaultClient}).Measure(t.Context(), time.Now().Add(time.Second), &r)
 	if r.Derive(); r.UpkeepOverdueS != 7.5 || r.Holds || !strings.Contains(strings.Join(r.Notes, "\n"), "1 of 3 servers did not say") {
 		t.Errorf("holds is %v with upkeep %v s behind, and the notes are %q", r.Holds, r.UpkeepOverdueS, r.Notes)
 	}

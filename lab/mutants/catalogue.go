@@ -21,13 +21,16 @@ func catalogue() []mutant {
 		oneShardShort(),        // 2
 		noLeaseCheck(),         // 3
 		noIncarnationCheck(),   // 3
+		batchIgnoresGate(),     // 3
 		eraseOnNoAnswer(),      // 5
 		expiryIgnoresPins(),    // 5
+		viewSkipsFrozenRows(),  // 5
 		swapWithoutComparing(), // 6
 		readWithoutReadIndex(), // 7
 		logAcksBeforeSync(),    // 8
 		voteFromOldDisk(),      // 8
 		forgetOutcome(),        // 9
+		neighboursResult(),     // 9
 	}
 }
 
@@ -36,18 +39,18 @@ func catalogue() []mutant {
 // nothing would be collected without it.
 func nameByHash() mutant {
 	return mutant{"name-shards-by-hash", slices.Concat(lostBytes(), lostShard()), []edit{
-		{"internal/gateway/upload.go", "\t\tif err := u.g.packs.Write(", `
-		id.Writer = 0
-		for _, b := range block.Describe(data).Sha256[:5] {
-			id.Writer = id.Writer<<8 | uint64(b)
+		{"internal/storage/packs/write.go", "\t\tshardBytes := block.ShardBytes(u.Pack.Scheme, len(u.Data))\n", `
+		u.Pack.Id.Writer = 0
+		for _, b := range block.Describe(u.Data).Sha256[:5] {
+			u.Pack.Id.Writer = u.Pack.Id.Writer<<8 | uint64(b)
 		}
 		§`},
-		{"internal/namespace/survey.go", "\t\tverdicts = append(verdicts, verdict)\n", `
+		{"internal/metadata/namespace/garbage.go", "\t\tverdicts = append(verdicts, verdict)\n", `
 		if row, _ := findShard(rows, name); row != nil {
 			verdict = pb.Verdict_VERDICT_KEEP
 		}
 		§`},
-		{"internal/upkeep/trash.go", "\t\terase.add(ruling.erase)\n", `§
+		{"internal/upkeep/collect/trash.go", "\t\terase.add(ruling.erase)\n", `§
 		all, _ := c.Store.List(namespaceOf(batch[0]), 1<<16)
 		for _, twin := range all {
 			name := twin.Name
@@ -67,8 +70,8 @@ func nameByHash() mutant {
 // receiptBeforeSync has a store give its receipts for small shards, and sync straight afterwards.
 func receiptBeforeSync() mutant {
 	return mutant{"receipt-before-sync", lostBytes(), []edit{
-		{"internal/store/segment.go", "\tif err := t.disk.sync(t.file.SyncData); err != nil {\n\t\treturn err\n\t}\n", ""},
-		{"internal/store/appender.go", "\t\trest = rest[n:]\n", `§
+		{"internal/storage/store/segment.go", "\tif err := t.disk.sync(t.file.SyncData); err != nil {\n\t\treturn err\n\t}\n", ""},
+		{"internal/storage/store/appender.go", "\t\trest = rest[n:]\n", `§
 		if a.tail.file != nil {
 			_ = a.disk.sync(a.tail.file.SyncData)
 		}
@@ -79,7 +82,7 @@ func receiptBeforeSync() mutant {
 // oneShardShort publishes without the last receipt, eight of nine, if that store lags or fails.
 func oneShardShort() mutant {
 	return mutant{"publish-one-shard-short", append(lostShard(), sign{"protected", "cannot have given a receipt"}), []edit{
-		{"internal/packs/write.go", "\t\tw.markLate()\n", `§
+		{"internal/storage/packs/write.go", "\t\tw.markLate()\n", `§
 		if i := slices.Index(w.winners, nil); w.settled() == len(w.shards)-1 {
 			if last := w.sends[i][len(w.sends[i])-1]; last.pending && last.late || last.err != nil {
 				w.winners[i] = last
@@ -87,29 +90,28 @@ func oneShardShort() mutant {
 			}
 		}
 		`},
-		{"internal/packs/write.go", "\t\"time\"\n", "\t\"slices\"\n§"},
 	}}
 }
 
 // noLeaseCheck lets packs in whose lease has ended.
 func noLeaseCheck() mutant {
 	return mutant{"skip-the-lease-check", slices.Concat(lostBytes(), lostShard()), []edit{
-		{"internal/namespace/gate.go", "\tcase lease == nil || lease.Transaction != nil:\n", "\tcase lease == nil:\n\t\treturn nil\n§"},
-		{"internal/namespace/blocks.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
+		{"internal/metadata/namespace/gate.go", "\tcase lease == nil || lease.Transaction != nil:\n", "\tcase lease == nil:\n\t\treturn nil\n§"},
+		{"internal/metadata/namespace/blocks.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
 	}}
 }
 
 // noIncarnationCheck takes a receipt from a disk that the log knows to be gone.
 func noIncarnationCheck() mutant {
 	return mutant{"skip-the-incarnation-check", append(lostShard(), sign{"heals", "PACKS_DEGRADED"}), []edit{
-		{"internal/namespace/gate.go", "case store.Incarnation != shard.Incarnation:", "case false:"},
+		{"internal/metadata/namespace/gate.go", "case store.Incarnation != shard.Incarnation:", "case false:"},
 	}}
 }
 
 // eraseOnNoAnswer takes a replica's silence for its word to erase. The trash and the second word are still there.
 func eraseOnNoAnswer() mutant {
 	return mutant{"erase-on-no-answer", slices.Concat(lostBytes(), lostShard()), []edit{
-		{"internal/upkeep/verdicts.go", "time.Now().Add(shunFor)\n\t}\n\treturn nil\n",
+		{"internal/upkeep/collect/verdicts.go", "time.Now().Add(shunFor)\n\t}\n\treturn nil\n",
 			"time.Now().Add(shunFor)\n\t}\n\treturn slices.Repeat([]pb.Verdict{verdictErase}, len(names))\n"},
 	}}
 }
@@ -117,21 +119,21 @@ func eraseOnNoAnswer() mutant {
 // expiryIgnoresPins keeps dead files only for the bases of transactions that write, and so not for snapshots.
 func expiryIgnoresPins() mutant {
 	return mutant{"expiry-ignores-snapshots", []sign{{"held", ""}, {"fixed-snapshots", ""}, {"whole-commits", `"Snapshot":`}}, []edit{
-		{"internal/namespace/collect.go", "s.pins.covering(file.Birth, death)", "(&pins{versions: s.pins.bases}).covering(file.Birth, death)"},
+		{"internal/metadata/namespace/expiry.go", "s.pins.covers(dead.Birth, death)", "(&pins{versions: s.pins.bases}).covers(dead.Birth, death)"},
 	}}
 }
 
 // swapWithoutComparing moves a block to upkeep's pack, wherever it lies by now.
 func swapWithoutComparing() mutant {
 	return mutant{"swap-without-comparing", []sign{{"never-weaker", ""}}, []edit{
-		{"internal/namespace/blocks.go", "samePack(old.Id, from[b]) && old.Scheme.Parity <= pack.Scheme.Parity &&", ""},
+		{"internal/metadata/namespace/blocks.go", "samePack(old.Id, from[b]) && old.Scheme.Parity <= pack.Scheme.Parity &&", ""},
 	}}
 }
 
 // readWithoutReadIndex lets a replica that believes that it leads answer without asking the others.
 func readWithoutReadIndex() mutant {
 	return mutant{"read-without-read-index", []sign{{"linearizable", ""}, {"linearizable-by-search", ""}, {"needs-majority", "answered without"}, {"needs-majority", `"Code":"ok"`}}, []edit{
-		{"internal/consensus/fresh.go", "\t\tr.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, rs.round))\n",
+		{"internal/metadata/consensus/fresh.go", "\t\tr.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, rs.round))\n",
 			"\t\trs.confirm(raft.ReadState{RequestCtx: binary.LittleEndian.AppendUint64(nil, rs.round)}, 0)\n"},
 	}}
 }
@@ -139,21 +141,45 @@ func readWithoutReadIndex() mutant {
 // logAcksBeforeSync leaves entries to the log's late sync, 200 ms on. Terms and votes are still synced.
 func logAcksBeforeSync() mutant {
 	return mutant{"log-acks-before-sync", lostCommit(), []edit{
-		{"internal/consensus/raftlog/write.go", "frame, mustSync = appendEntry(frame, recordEntry, r.Group, e), true", "frame = appendEntry(frame, recordEntry, r.Group, e)"},
+		{"internal/metadata/consensus/raftlog/write.go", "frame, mustSync = appendEntry(frame, recordEntry, r.Group, e), true", "frame = appendEntry(frame, recordEntry, r.Group, e)"},
 	}}
 }
 
-// voteFromOldDisk does without probation after a crash. The watchers' counter still finds most old disks.
+// voteFromOldDisk does without recovery after a restart. The watchers' counter still finds most old disks.
 func voteFromOldDisk() mutant {
 	return mutant{"vote-from-an-old-disk", lostCommit(), []edit{
-		{"internal/consensus/probation.go", "h.doubts.unproven = probation", "h.doubts.unproven = false"},
+		{"internal/node/node.go", "!n.newborn && !n.resumed", "false"},
 	}}
 }
 
 // forgetOutcome forgets an outcome after 20 s, and does not raise the floor.
 func forgetOutcome() mutant {
 	return mutant{"forget-an-outcome", []sign{{"applied-once", ""}, {"refused-is-final", ""}}, []edit{
-		{"internal/namespace/requests.go", "if s.rows.Get(outcomeKey(table, id), result) {",
-			"if s.header.LoggedMs < id.BirthMs+20_000 && s.rows.Get(outcomeKey(table, id), result) {"},
+		{"internal/metadata/namespace/requests.go", "if result := s.recorded(id); result != nil {",
+			"if result := s.recorded(id); result != nil && s.header.LoggedMs < id.BirthMs+20_000 {"},
+	}}
+}
+
+// viewSkipsFrozenRows has a view look only at the active memtable and at Pebble, and so miss what is being written back.
+func viewSkipsFrozenRows() mutant {
+	return mutant{"miss-rows-being-written-back", slices.Concat(lostBytes(), lostShard(), lostCommit()), []edit{
+		{"internal/metadata/tables/group.go", "\tif g.frozen != nil {\n\t\tr.layers", "\tif g.frozen != nil && r.own != nil {\n\t\tr.layers"},
+		{"internal/metadata/tables/tables.go", "newest := r.layers[len(r.layers)-1].m.below.Load()", "newest := r.layers[len(r.layers)-1].m.below.Load()\nif r.own == nil {\nnewest = nil\n}"},
+		{"internal/metadata/tables/tables.go", "r.own == nil && len(value) > 0", "false && len(value) > 0"},
+	}}
+}
+
+// batchIgnoresGate lets a batch's packs in although the gate turned them away. A commit by itself is still refused.
+func batchIgnoresGate() mutant {
+	return mutant{"batch-ignores-the-gate", slices.Concat(lostBytes(), lostShard(), []sign{{"heals", "PACKS_DEGRADED"}}), []edit{
+		{"internal/metadata/namespace/batch.go", "s.gateCommit(shared, 0) == nil {", "s.gateCommit(shared, 0) == nil || true {"},
+		{"internal/metadata/namespace/blocks.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
+	}}
+}
+
+// neighboursResult has a gateway give each member of a batch the result of the next one.
+func neighboursResult() mutant {
+	return mutant{"batch-answers-the-neighbour", append(lostCommit(), sign{"applied-once", "was told another"}), []edit{
+		{"internal/gateway/batch.go", "m.result = result.Results[i]", "m.result = result.Results[(i+1)%len(result.Results)]"},
 	}}
 }

@@ -20,6 +20,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/lab/check"
 	"github.com/tidewater-imaging/varve/lab/faults"
 	"github.com/tidewater-imaging/varve/lab/processes/child"
 	"github.com/tidewater-imaging/varve/lab/rig"
@@ -46,6 +48,10 @@ type Site struct {
 	seed        uint64
 	firstPort   int
 	ports       io.Closer
+	token       trust.Token
+	identity    *trust.Identity
+	transport   http.RoundTripper
+	admin       client.Config
 
 	mu    sync.Mutex
 	nodes []*node
@@ -55,6 +61,9 @@ type Site struct {
 func Open(ctx context.Context, binary, dir string, nodes int, seed uint64) (site *Site, err error) {
 	s := &Site{binary: binary, dir: dir, seed: seed}
 	if err := os.MkdirAll(s.LogDir(), 0o700); err != nil {
+		return nil, err
+	}
+	if err := s.secure(); err != nil {
 		return nil, err
 	}
 	if s.firstPort, s.ports, err = child.Ports(maxNodes); err != nil {
@@ -77,14 +86,33 @@ func Open(ctx context.Context, binary, dir string, nodes int, seed uint64) (site
 	return s, nil
 }
 
-func (s *Site) found(ctx context.Context) error {
-	nodes := s.Nodes()
-	first, err := client.New(client.Config{Endpoints: []string{nodes[0].URL}, RetryBudget: child.Patience})
+// secure gives the site a token, and its clients the first admin key.
+func (s *Site) secure() error {
+	s.token = trust.NewToken()
+	authority, err := trust.NewAuthority(s.token)
 	if err != nil {
 		return err
 	}
-	defer first.Close()
-	if _, err := first.Init(ctx, client.InitOptions{Force: true}); err != nil {
+	admin := client.Config{AccessKey: trust.FirstAccessKey, SecretKey: authority.Secret(trust.FirstAccessKey), CAFile: filepath.Join(s.dir, "ca.pem")}
+	if err := os.WriteFile(admin.CAFile, authority.PEM(), 0o600); err != nil {
+		return err
+	}
+	s.identity, s.admin = authority.Identity(), admin
+	s.transport, err = check.NewTransport(admin)
+	return err
+}
+
+func (s *Site) found(ctx context.Context) error {
+	nodes := s.Nodes()
+	founder, err := client.New(client.Config{Endpoints: []string{s.all()[0].address}, Transport: s.identity.Transport(), RetryBudget: child.Patience})
+	if err != nil {
+		return err
+	}
+	first, err := client.New(client.Config{Endpoints: []string{nodes[0].URL}, Transport: s.transport, RetryBudget: child.Patience})
+	if err != nil {
+		return err
+	}
+	if _, err := founder.Init(ctx, client.InitOptions{Force: true}); err != nil {
 		return fmt.Errorf("found the cluster: %w", err)
 	}
 	var status client.Status
@@ -101,6 +129,7 @@ func (s *Site) Close() {
 	for _, n := range s.all() {
 		_ = n.kill() // The kernel ends what is left when this process does.
 	}
+	(&http.Client{Transport: s.transport}).CloseIdleConnections()
 	_ = s.ports.Close()
 }
 
@@ -129,7 +158,7 @@ func (s *Site) command(n *node) []string {
 	}
 	t := s.Traits()
 	config, _ := json.Marshal(map[string]any{ // These all encode.
-		"Listen": n.address, "Name": n.Name, "Zone": n.Zone, "Join": join,
+		"Listen": n.address, "Name": n.Name, "Zone": n.Zone, "Join": join, "Token": s.token,
 		"Tick": t.Tick, "DownAfter": t.DownAfter, "LeaseLife": t.LeaseLife, "RepairAfter": t.RepairAfter,
 		"ReplaceAfter": t.ReplaceAfter, "HungAfter": t.HungAfter, "TrashFor": t.TrashFor,
 		"TransactionLife": 10 * time.Second, "RecodeAfter": 3 * time.Second, "ScrubEvery": 6 * time.Second, "CompareEvery": 4 * time.Second,
@@ -163,8 +192,11 @@ func (s *Site) Nodes() (nodes []faults.Node) {
 	return nodes
 }
 
-// Transport is TCP.
-func (s *Site) Transport() http.RoundTripper { return nil }
+// Transport is TCP, with TLS and an admin's key.
+func (s *Site) Transport() http.RoundTripper { return s.transport }
+
+// Credentials are that admin's.
+func (s *Site) Credentials() client.Config { return s.admin }
 
 // Add takes the next port.
 func (s *Site) Add(zone string) (faults.Node, error) {
@@ -176,7 +208,7 @@ func (s *Site) Add(zone string) (faults.Node, error) {
 	}
 	name, address := fmt.Sprint("n", number+1), child.Loopback(s.firstPort+number)
 	n := &node{
-		Node: faults.Node{Name: name, Zone: zone, URL: "http://" + address}, address: address,
+		Node: faults.Node{Name: name, Zone: zone, URL: "https://" + address}, address: address,
 		dir: filepath.Join(s.dir, name), log: filepath.Join(s.LogDir(), name+".log"),
 		order: order{Self: number, FirstPort: s.firstPort, Seed: s.seed<<16 + uint64(number)<<8, Links: map[int]rig.Link{}},
 	}

@@ -1,10 +1,14 @@
 package report
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 )
+
+// maxSkewMs is how far apart the parts may start without a note.
+const maxSkewMs = 100
 
 // Merge adds up the reports of all the generators of one run.
 func Merge(parts []*Report) (*Report, error) {
@@ -26,7 +30,11 @@ func Merge(parts []*Report) (*Report, error) {
 		return nil, fmt.Errorf("the reports cover %d of the run's %d parts", len(sum.Parts), sum.PartsInAll)
 	}
 	slices.Sort(sum.Parts)
+	if last := slices.MaxFunc(parts, func(a, b *Report) int { return cmp.Compare(a.StartedUnixMs, b.StartedUnixMs) }); last.StartedUnixMs-sum.StartedUnixMs > maxSkewMs {
+		sum.Notes = append(sum.Notes, fmt.Sprintf("by their own clocks, the parts started %d ms apart", last.StartedUnixMs-sum.StartedUnixMs))
+	}
 	sum.Derive()
+	sum.AddRepair(sum.Health)
 	return sum, nil
 }
 
@@ -71,11 +79,14 @@ func (r *Report) add(part *Report) {
 	r.ReadBack.Bytes += part.ReadBack.Bytes
 	r.ReadBack.Unread += part.ReadBack.Unread
 
-	// These describe the servers, which all parts share.
-	r.ServerCPUS = max(r.ServerCPUS, part.ServerCPUS)
-	r.Elections = max(r.Elections, part.Elections)
-	r.CollectedBytes = max(r.CollectedBytes, part.CollectedBytes)
-	r.RecodedBytes = max(r.RecodedBytes, part.RecodedBytes)
+	// Each server was read by one part.
+	r.ServerCPUS = round(r.ServerCPUS + part.ServerCPUS)
+	r.Counts = r.Counts.plus(part.Counts)
+	r.Elections += part.Elections
+	r.HandOvers += part.HandOvers
+	r.CollectedBytes += part.CollectedBytes
+	r.RecodedBytes += part.RecodedBytes
+	r.Health = append(r.Health, part.Health...)
 	r.UpkeepOverdueS = max(r.UpkeepOverdueS, part.UpkeepOverdueS)
 
 	r.Notes = addNew(r.Notes, part.Notes, len(r.Notes)+len(part.Notes))
@@ -131,4 +142,5 @@ func (f *Figures) add(other *Figures) {
 	}
 	f.MaxMs = max(f.MaxMs, other.MaxMs)
 	f.Histogram.add(other.Histogram)
+	f.RefusalHistogram.add(other.RefusalHistogram)
 }

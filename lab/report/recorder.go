@@ -66,6 +66,16 @@ func (r *Recorder) Record(due, ended time.Time, result Result, bytes int64) {
 	}
 }
 
+// RecordRefusedAttempt counts an attempt that has just been refused.
+func (r *Recorder) RecordRefusedAttempt(took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, f := range [2]*Figures{&r.total, r.second(time.Now())} {
+		f.RefusedAttempts++
+		f.RefusalHistogram.record(took.Microseconds(), 1, secondDigits)
+	}
+}
+
 func (r *Recorder) second(t time.Time) *Figures {
 	return &r.seconds[min(max(int(t.Sub(r.start)/time.Second), 0), len(r.seconds)-1)]
 }
@@ -84,11 +94,11 @@ func (f *Figures) count(result Result, latency time.Duration, digits int) {
 }
 
 // counters lists all that can be added up, starting with one for each Result.
-func (f *Figures) counters() [14]*int64 {
+func (f *Figures) counters() [15]*int64 {
 	return [...]*int64{
 		OK: &f.OK, Conflict: &f.Conflicts, Replay: &f.Replays, Abandoned: &f.Abandoned, Absent: &f.Absent,
 		Refused: &f.Refused, Unknown: &f.Unknown, Error: &f.Errors, Unsent: &f.Unsent, Skipped: &f.Skipped,
-		&f.Due, &f.Missed, &f.Done, &f.Bytes,
+		&f.Due, &f.Missed, &f.Done, &f.Bytes, &f.RefusedAttempts,
 	}
 }
 

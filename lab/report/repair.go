@@ -10,13 +10,13 @@ const lossSeconds = 12
 
 // Health is what the cluster's status said at one moment.
 type Health struct {
-	UnixMs    int64
-	NodesDown int
+	UnixMs    int64 `json:"unix_ms"`
+	NodesDown int   `json:"nodes_down"`
 	// WrittenOff counts those of them whose shards are to be rebuilt.
-	WrittenOff int
+	WrittenOff int `json:"written_off"`
 	// Short counts the packs that are degraded or lost. Counted is false if that may be too low.
-	Short   uint64
-	Counted bool
+	Short   uint64 `json:"short"`
+	Counted bool   `json:"counted"`
 }
 
 // Repair tells how the cluster came through the first loss of a node in the timed part. Times are seconds of that part.
@@ -33,9 +33,10 @@ type Repair struct {
 	RepairP99Ms float64 `json:"repair_p99_ms"`
 }
 
-// AddRepair reads a run's samples of health, in order. It adds nothing if no node went down.
+// AddRepair reads a run's samples of health, in order. It adds no Repair if no node went down.
 func (r *Report) AddRepair(samples []Health) {
 	var repair *Repair
+	r.Health = samples
 	before, endS := Health{}, r.DurationS
 	for _, h := range samples {
 		atS := float64(h.UnixMs-r.StartedUnixMs) / 1000
@@ -56,13 +57,14 @@ func (r *Report) AddRepair(samples []Health) {
 	}
 	if r.Repair = repair; repair != nil {
 		noticed, began := int(repair.NoticedS), int(repair.BeganS)
-		repair.CalmP99Ms = r.p99Between(0, noticed-lossSeconds)
-		repair.LossP99Ms = r.p99Between(noticed-lossSeconds, began)
-		repair.RepairP99Ms = r.p99Between(began, int(math.Ceil(endS)))
+		repair.CalmP99Ms = r.P99Between(0, noticed-lossSeconds)
+		repair.LossP99Ms = r.P99Between(noticed-lossSeconds, began)
+		repair.RepairP99Ms = r.P99Between(began, int(math.Ceil(endS)))
 	}
 }
 
-func (r *Report) p99Between(fromSecond, toSecond int) float64 {
+// P99Between is that of the judged publishes that were due from one second up to another, in milliseconds.
+func (r *Report) P99Between(fromSecond, toSecond int) float64 {
 	var sum Figures
 	for i := max(fromSecond, 0); i < min(toSecond, len(r.Seconds)); i++ {
 		for name, f := range r.Seconds[i].Groups {

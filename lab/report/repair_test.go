@@ -1,6 +1,7 @@
 package report
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -25,5 +26,16 @@ func TestRepairEndsAtTheFirstFullCountWithNoPackShort(t *testing.T) {
 	})
 	if want := (Repair{NoticedS: 28, BeganS: 30, TookS: 10, Packs: 500, CalmP99Ms: 10, LossP99Ms: 1000, RepairP99Ms: 20}); *r.Repair != want {
 		t.Fatalf("got %+v, want %+v", *r.Repair, want)
+	}
+	r.Derive()
+	timeline := strings.Join(strings.Fields(r.Timeline()), " ")
+	for _, want := range []string{
+		" 27 1027 0 1000.0 1000.0 0 1 0 ", " 35 1035 0 20.0 20.0 0 2 0+ ",
+		"from 28.0 s, up to 2 nodes were down and 500 packs short; full protection took 12.0 s",
+		"from 50.0 s, up to 3 nodes were down and 900 packs short; full protection was not back",
+	} {
+		if !strings.Contains(timeline, want) {
+			t.Errorf("the timeline lacks %q:\n%s", want, r.Timeline())
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// Format is the version of the report's JSON.
-	Format = 1
+	Format = 2
 	// Deadline is the time within which 99% of a judged group's publishes must be answered.
 	Deadline = 50 * time.Millisecond
 	// MaxOverdueS is how far behind upkeep must not be at the end.
@@ -30,8 +30,12 @@ type Report struct {
 	Wrong          int64   `json:"wrong"`
 	ServerCPUS     float64 `json:"server_cpu_s"`
 	Elections      int64   `json:"elections"`
+	HandOvers      int64   `json:"hand_overs"`
 	CollectedBytes int64   `json:"collected_bytes"`
 	RecodedBytes   int64   `json:"recoded_bytes"`
+	// Counts are what the servers did in all, and PerCommit the same for each commit, with reads and upkeep included.
+	Counts    Counts `json:"counts"`
+	PerCommit Counts `json:"per_commit"`
 	// UpkeepOverdueS is the age, at the end, of the oldest work that any server had due and not done.
 	UpkeepOverdueS float64 `json:"upkeep_overdue_s"`
 
@@ -47,7 +51,9 @@ type Report struct {
 	GeneratorCPUS float64  `json:"generator_cpu_s"`
 	ReadBack      ReadBack `json:"read_back"`
 
-	Repair *Repair `json:"repair,omitempty"`
+	// Health is what the status said each second, if that was watched, and Repair is derived from it.
+	Health []Health `json:"health,omitempty"`
+	Repair *Repair  `json:"repair,omitempty"`
 
 	Notes         []string `json:"notes"`
 	WrongExamples []string `json:"wrong_examples,omitempty"`
@@ -70,9 +76,24 @@ type ReadBack struct {
 
 // Trial is one step of the search for the highest load.
 type Trial struct {
-	Load      float64 `json:"load"`
-	DurationS float64 `json:"duration_s"`
-	Holds     bool    `json:"holds"`
+	Load        float64 `json:"load"`
+	DurationS   float64 `json:"duration_s"`
+	Holds       bool    `json:"holds"`
+	CommitsPerS float64 `json:"commits_per_s"`
+	// P99Ms is that of the worst judged group.
+	P99Ms      float64 `json:"p99_ms"`
+	ServerCPUS float64 `json:"server_cpu_s"`
+}
+
+// Trial sums the report up.
+func (r *Report) Trial() Trial {
+	t := Trial{Load: r.Load, DurationS: r.DurationS, Holds: r.Holds, CommitsPerS: r.CommitsPerS, ServerCPUS: r.ServerCPUS}
+	for _, g := range r.Groups {
+		if g.Judged {
+			t.P99Ms = max(t.P99Ms, g.P99Ms)
+		}
+	}
+	return t
 }
 
 // Group is a group's figures over the whole run.
@@ -122,6 +143,11 @@ type Figures struct {
 	Bytes   int64 `json:"bytes"`
 
 	Histogram Histogram `json:"histogram,omitzero"`
+
+	// RefusedAttempts were turned away as overloaded within the span, whatever then became of their operations.
+	RefusedAttempts  int64     `json:"refused_attempts"`
+	RefusalP50Ms     float64   `json:"refusal_p50_ms"`
+	RefusalHistogram Histogram `json:"refusal_histogram,omitzero"`
 }
 
 // Derive computes the rates, the percentiles and Holds from the counts.
@@ -139,6 +165,7 @@ func (r *Report) Derive() {
 		}
 	}
 	r.CommitsPerS = round(r.CommitsPerS)
+	r.PerCommit = r.Counts.per(r.CommitsPerS * r.DurationS)
 	for i := range r.Seconds {
 		s := &r.Seconds[i]
 		s.Second, s.CommitsPerS = i, 0
@@ -157,6 +184,9 @@ func (r *Report) Sound() bool { return r.Wrong == 0 && r.ReadBack.Unread == 0 }
 func (f *Figures) derive(spanS float64) {
 	f.OKPerS = round(float64(f.Done) / spanS)
 	f.MiBPerS = round(float64(f.Bytes) / (1 << 20) / spanS)
+	if refusals := f.RefusalHistogram.counts; refusals != nil {
+		f.RefusalP50Ms = float64(refusals.ValueAtPercentile(50)) / 1000
+	}
 	if f.Histogram.counts == nil {
 		return
 	}

@@ -98,7 +98,7 @@ func TestMergedPartsGiveTheFiguresOfOneGenerator(t *testing.T) {
 	group := Group{Commits: true, Judged: true}
 	one := build(group, 0, 1, operations(0, 1000))
 	fast, slow := build(group, 0, 2, operations(0, 600)), build(group, 1, 2, operations(600, 1000))
-	fast.ServerCPUS, slow.ServerCPUS = 7, 7
+	fast.ServerCPUS, slow.ServerCPUS = 3, 4
 	sum, err := Merge([]*Report{throughJSON(t, fast), throughJSON(t, slow)})
 	if err != nil {
 		t.Fatal(err)
@@ -122,5 +122,26 @@ func TestOnlyAllThePartsOfOneRunMerge(t *testing.T) {
 		if _, err := Merge(parts); err == nil {
 			t.Errorf("%s was merged", name)
 		}
+	}
+}
+
+func TestRefusedAttemptsAreCountedAcrossGeneratorsAndAreNoMisses(t *testing.T) {
+	var parts []*Report
+	for part, times := range [][]time.Duration{{1, 2}, {4, 80, 90}} {
+		recorder := NewRecorder(time.Now(), time.Second)
+		for _, ms := range times {
+			recorder.RecordRefusedAttempt(ms * time.Millisecond)
+		}
+		r := &Report{DurationS: 1, Parts: []int{part}, PartsInAll: 2}
+		r.AddGroup("g", Group{Judged: true}, recorder)
+		r.Derive()
+		parts = append(parts, r)
+	}
+	sum, err := Merge(parts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if g := sum.Groups["g"]; g.RefusedAttempts != 5 || int(g.RefusalP50Ms) != 4 || !sum.Holds {
+		t.Fatalf("%d refused attempts, a median of %v ms, and holds is %v", g.RefusedAttempts, g.RefusalP50Ms, sum.Holds)
 	}
 }

@@ -18,10 +18,14 @@ func (r *Report) Text() string {
 	fmt.Fprintf(&text, "%s on %s at load %g for %g s: %.0f commits/s, %d wrong; the run %s\n\n",
 		r.Workload, r.Target, r.Load, r.DurationS, r.CommitsPerS, r.Wrong, verdict)
 	r.writeGroups(&text)
-	fmt.Fprintf(&text, "\nservers: %.1f s of CPU, %d elections, %d bytes collected, %d re-coded, upkeep %.1f s behind; generator: %.1f s of CPU\n",
-		r.ServerCPUS, r.Elections, r.CollectedBytes, r.RecodedBytes, r.UpkeepOverdueS, r.GeneratorCPUS)
+	fmt.Fprintf(&text, "\nservers: %.1f s of CPU, %d elections, %d hand-overs, %d bytes collected, %d re-coded, upkeep %.1f s behind; generator: %.1f s of CPU\n",
+		r.ServerCPUS, r.Elections, r.HandOvers, r.CollectedBytes, r.RecodedBytes, r.UpkeepOverdueS, r.GeneratorCPUS)
+	fmt.Fprintf(&text, "each commit: %v\n", r.PerCommit)
 	fmt.Fprintf(&text, "read back: %d of %d paths, %.1f MiB; %d got no answer\n",
 		r.ReadBack.Files, r.ReadBack.Of, float64(r.ReadBack.Bytes)/(1<<20), r.ReadBack.Unread)
+	for _, t := range r.Trials {
+		fmt.Fprintf(&text, "trial: load %g for %g s: %.0f commits/s, p99 %.1f ms, holds: %v\n", t.Load, t.DurationS, t.CommitsPerS, t.P99Ms, t.Holds)
+	}
 	if r.Repair != nil {
 		text.WriteString(r.Repair.text())
 	}
@@ -51,4 +55,9 @@ func (r *Report) writeGroups(text *strings.Builder) {
 			g.Conflicts, g.Abandoned, g.Absent, g.Refused, g.Unknown, g.Errors, g.Unsent, g.Skipped)
 	}
 	_ = table.Flush() // writing to a strings.Builder cannot fail
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		if g := r.Groups[name]; g.RefusedAttempts > 0 {
+			fmt.Fprintf(text, "%s: %d attempts were refused as overloaded, in %.1f ms at the median\n", name, g.RefusedAttempts, g.RefusalP50Ms)
+		}
+	}
 }

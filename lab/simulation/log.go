@@ -27,6 +27,27 @@ func (s *site) nodeLog(node string) *slog.Logger {
 	return slog.New(panicWatch{s.log.With("at", node).Handler(), s, node})
 }
 
+// The counts of a Result that show how heavy a seed was.
+const (
+	LogTrims      = "trims of a Raft log"
+	LongSnapshots = "snapshots of several chunks"
+)
+
+// countHeavyWork takes the nodes' own word, since a client sees none of this.
+func (s *site) countHeavyWork(record slog.Record) {
+	switch record.Message {
+	case "the Raft log was trimmed":
+		s.logTrims++
+	case "a snapshot has arrived":
+		record.Attrs(func(a slog.Attr) bool {
+			if a.Key == "chunks" && a.Value.Int64() > 1 {
+				s.longSnapshots++
+			}
+			return true
+		})
+	}
+}
+
 // panicWatch notices the panics that a node recovers from. Any other ends the whole simulation.
 type panicWatch struct {
 	slog.Handler
@@ -35,6 +56,7 @@ type panicWatch struct {
 }
 
 func (w panicWatch) Handle(ctx context.Context, record slog.Record) error {
+	w.site.countHeavyWork(record)
 	if record.Level >= slog.LevelWarn {
 		text := record.Message
 		record.Attrs(func(a slog.Attr) bool { text += " " + a.String(); return true })

@@ -38,7 +38,7 @@ func (s *site) run(ctx context.Context, seed uint64) Result {
 			"calls by clients": int(played.Calls), "faults": played.FaultCount(), "healings": played.Healings,
 			"rounds added since too little had succeeded": played.Extensions,
 			"messages": s.trace.messages, "changes to disks": s.trace.changes, "runs of nodes": s.processes - labProcess,
-			"losses of power with something unsynced": s.unsyncedLosses,
+			"losses of power with something unsynced": s.unsyncedLosses, LogTrims: s.logTrims, LongSnapshots: s.longSnapshots,
 		},
 	}
 	for cause, count := range played.Waits {

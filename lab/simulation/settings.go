@@ -9,6 +9,9 @@ import (
 	"github.com/tidewater-imaging/varve/lab/check"
 )
 
+// One seed in so many is heavy, and costs several of the others.
+const heavyOneIn = 8
+
 // settings are what a seed chooses before anything runs.
 type settings struct {
 	Nodes, Zones int
@@ -42,7 +45,19 @@ func drawSettings(seed uint64) settings {
 	if s.Nodes > 5 && r.IntN(4) == 0 {
 		s.Load.Stripe, s.Load.Namespaces = client.Stripe{Data: 2, Parity: 3}, append(s.Load.Namespaces, check.Strengthening())
 	}
+	if seed%heavyOneIn == 0 {
+		s.makeHeavy()
+	}
 	return s
+}
+
+// makeHeavy adds a namespace of thousands of files, and gives the nodes the smallest log. So the log is trimmed
+// again and again, and a replica that was away or is new needs a snapshot of several chunks.
+func (s *settings) makeHeavy() {
+	s.Node.MaxLogBytes = 256 << 10
+	s.Load.Namespaces = append(s.Load.Namespaces, check.NamespaceLoad{
+		Name: "heavy", Protection: "auto", KeepVersions: 30, Rest: 100 * time.Millisecond, Jobs: check.Jobs{Plain: 1, Sheaves: 1},
+	})
 }
 
 // drawLoad varies the tiny load, so that the seeds between them have every kind of namespace and of job.

@@ -41,7 +41,8 @@ type site struct {
 	processes int
 	endings   []faults.Ending
 	// unsyncedLosses counts the losses of power that found something to drop or tear.
-	unsyncedLosses int
+	unsyncedLosses          int
+	logTrims, longSnapshots int
 
 	aiming  sync.Mutex
 	aimedAt time.Time
@@ -118,6 +119,8 @@ func (s *site) Nodes() (nodes []faults.Node) {
 }
 
 func (s *site) Transport() http.RoundTripper { return s.transport }
+
+func (s *site) Credentials() client.Config { return client.Config{} }
 
 func (s *site) Add(zone string) (faults.Node, error) {
 	m := &machine{site: s, syncs: latency(s.settings.Sync.draw())}

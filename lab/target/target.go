@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/tidewater-imaging/varve/lab/workload"
 )
@@ -50,6 +51,8 @@ type Abilities struct {
 	Expires bool
 	// Transactions is set if it can Abandon, and Diffs if it can Diff.
 	Transactions, Diffs bool
+	// Adoptable is set if another process can find its snapshots, and its listings have sizes.
+	Adoptable bool
 	// BatchFiles and BatchBytes are the size of a commit that loads the store well.
 	BatchFiles int
 	BatchBytes int64
@@ -92,6 +95,12 @@ type Conn interface {
 	Close()
 }
 
+// Retrying is a Conn that tries again by itself when it is refused.
+type Retrying interface {
+	// OnRefusal has each refused attempt reported, with the time that it took.
+	OnRefusal(func(took time.Duration))
+}
+
 // Settings are a namespace's own. The zero value leaves the store's defaults.
 type Settings struct {
 	BlockSize uint32
@@ -107,6 +116,8 @@ type Commit struct {
 	Key string
 	// Protection is "", "replicated" or "erasure".
 	Protection string
+	// TTL is how long the transaction of an Abandon may idle. 0 leaves that to the store.
+	TTL time.Duration
 }
 
 // Change deletes a path if Delete is set, copies to it if From is, and otherwise puts Data there.

@@ -68,6 +68,7 @@ func (g *Group) checkFields() error {
 		{"new_paths", g.NewPaths != 0, []string{Publish}},
 		{"duplicate_content", g.DuplicateContent != 0, []string{Publish}},
 		{"abandon", g.Abandon != 0, []string{Publish}},
+		{"abandon_ttl_s", g.AbandonTTLS != 0, []string{Publish}},
 		{"resend", g.Resend != 0, []string{Publish}},
 		{"at", g.At != "", []string{Read, List}},
 		{"range", g.Range != nil, []string{Read}},
@@ -93,6 +94,8 @@ func (g *Group) checkValues() error {
 		return errors.New("a burst needs 0 < for_s <= every_s, an every_s of 0.001 or more, and a factor that is not negative")
 	case slices.Min(shares) < 0 || slices.Max(shares) > 1:
 		return errors.New("a share must be from 0 to 1")
+	case g.AbandonTTLS != 0 && (g.Abandon == 0 || g.AbandonTTLS < 1 || g.AbandonTTLS > 30*24*3600):
+		return errors.New("abandon_ttl_s goes with abandon, and must be from a second to 30 days")
 	case g.Op == Publish && g.Size == nil:
 		return errors.New("a publish needs a size")
 	case !slices.Contains([]string{"", NoCondition, OnPaths, OnHead}, g.Condition):

@@ -84,6 +84,7 @@ type Group struct {
 	NewPaths         float64 `json:"new_paths"`
 	DuplicateContent float64 `json:"duplicate_content"`
 	Abandon          float64 `json:"abandon"`
+	AbandonTTLS      float64 `json:"abandon_ttl_s"`
 	Resend           float64 `json:"resend"`
 	At               string  `json:"at"`
 	Range            *Amount `json:"range"`

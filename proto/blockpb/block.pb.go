@@ -93,7 +93,7 @@ type Shard struct {
 	// Counts the sends of a pack's shards from 0, so that a shard sent elsewhere has a new name.
 	Send uint32 `protobuf:"varint,3,opt,name=send,proto3" json:"send,omitempty"`
 	// Set on a shard that repair has put in another's place: the ID, of repair's own lease, that it is named by.
-	Graft *PackId `protobuf:"bytes,4,opt,name=graft,proto3" json:"graft,omitempty"`
+	Replacement *PackId `protobuf:"bytes,4,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Someone has found it missing or corrupt. It counts as lost, and may still be tried as a source.
 	Faulty        bool `protobuf:"varint,5,opt,name=faulty,proto3" json:"faulty,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -151,9 +151,9 @@ func (x *Shard) GetSend() uint32 {
 	return 0
 }
 
-func (x *Shard) GetGraft() *PackId {
+func (x *Shard) GetReplacement() *PackId {
 	if x != nil {
-		return x.Graft
+		return x.Replacement
 	}
 	return nil
 }
@@ -174,7 +174,9 @@ type Pack struct {
 	// Data shards first, then parity.
 	Shards []*Shard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// In the order that they lie in. Left out where only the layout is needed.
-	Blocks        []*Block `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Blocks []*Block `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// Sends that another store took the place of. They are garbage, which no row keeps and the log only passes on.
+	PassedOver    []*Shard `protobuf:"bytes,6,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,10 +246,19 @@ func (x *Pack) GetBlocks() []*Block {
 	return nil
 }
 
+func (x *Pack) GetPassedOver() []*Shard {
+	if x != nil {
+		return x.PassedOver
+	}
+	return nil
+}
+
 type Block struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sha256 []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Size   uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// A hash for each slice of a large block, from whoever made its SHA-256. Set only in a pack's list.
+	SliceHashes   []byte `protobuf:"bytes,3,opt,name=slice_hashes,json=sliceHashes,proto3" json:"slice_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,12 +307,21 @@ func (x *Block) GetSize() uint32 {
 	return 0
 }
 
+func (x *Block) GetSliceHashes() []byte {
+	if x != nil {
+		return x.SliceHashes
+	}
+	return nil
+}
+
 // Place is all that is needed to read a block.
 type Place struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Block         *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	Pack          *Pack                  `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
-	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Block  *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Pack   *Pack                  `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	Offset uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The block's, if it has more than one slice.
+	SliceHashes   []byte `protobuf:"bytes,4,opt,name=slice_hashes,json=sliceHashes,proto3" json:"slice_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +377,13 @@ func (x *Place) GetOffset() uint32 {
 	return 0
 }
 
+func (x *Place) GetSliceHashes() []byte {
+	if x != nil {
+		return x.SliceHashes
+	}
+	return nil
+}
+
 var File_blockpb_block_proto protoreflect.FileDescriptor
 
 const file_blockpb_block_proto_rawDesc = "" +
@@ -365,26 +392,30 @@ const file_blockpb_block_proto_rawDesc = "" +
 	"\x06PackId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\x94\x01\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xa0\x01\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
-	"\x04send\x18\x03 \x01(\rR\x04send\x12)\n" +
-	"\x05graft\x18\x04 \x01(\v2\x13.varve.block.PackIdR\x05graft\x12\x16\n" +
-	"\x06faulty\x18\x05 \x01(\bR\x06faulty\"\xc1\x01\n" +
+	"\x04send\x18\x03 \x01(\rR\x04send\x125\n" +
+	"\vreplacement\x18\x04 \x01(\v2\x13.varve.block.PackIdR\vreplacement\x12\x16\n" +
+	"\x06faulty\x18\x05 \x01(\bR\x06faulty\"\xf6\x01\n" +
 	"\x04Pack\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x02id\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12*\n" +
 	"\x06shards\x18\x04 \x03(\v2\x12.varve.block.ShardR\x06shards\x12*\n" +
-	"\x06blocks\x18\x05 \x03(\v2\x12.varve.block.BlockR\x06blocks\"3\n" +
+	"\x06blocks\x18\x05 \x03(\v2\x12.varve.block.BlockR\x06blocks\x123\n" +
+	"\vpassed_over\x18\x06 \x03(\v2\x12.varve.block.ShardR\n" +
+	"passedOver\"V\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"p\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12!\n" +
+	"\fslice_hashes\x18\x03 \x01(\fR\vsliceHashes\"\x93\x01\n" +
 	"\x05Place\x12(\n" +
 	"\x05block\x18\x01 \x01(\v2\x12.varve.block.BlockR\x05block\x12%\n" +
 	"\x04pack\x18\x02 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\rR\x06offsetB2Z0github.com/tidewater-imaging/varve/proto/blockpbb\x06proto3"
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12!\n" +
+	"\fslice_hashes\x18\x04 \x01(\fR\vsliceHashesB2Z0github.com/tidewater-imaging/varve/proto/blockpbb\x06proto3"
 
 var (
 	file_blockpb_block_proto_rawDescOnce sync.Once
@@ -408,18 +439,19 @@ var file_blockpb_block_proto_goTypes = []any{
 	(*varvepb.Scheme)(nil), // 5: varve.v1.Scheme
 }
 var file_blockpb_block_proto_depIdxs = []int32{
-	0, // 0: varve.block.Shard.graft:type_name -> varve.block.PackId
+	0, // 0: varve.block.Shard.replacement:type_name -> varve.block.PackId
 	0, // 1: varve.block.Pack.id:type_name -> varve.block.PackId
 	5, // 2: varve.block.Pack.scheme:type_name -> varve.v1.Scheme
 	1, // 3: varve.block.Pack.shards:type_name -> varve.block.Shard
 	3, // 4: varve.block.Pack.blocks:type_name -> varve.block.Block
-	3, // 5: varve.block.Place.block:type_name -> varve.block.Block
-	2, // 6: varve.block.Place.pack:type_name -> varve.block.Pack
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1, // 5: varve.block.Pack.passed_over:type_name -> varve.block.Shard
+	3, // 6: varve.block.Place.block:type_name -> varve.block.Block
+	2, // 7: varve.block.Place.pack:type_name -> varve.block.Pack
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_blockpb_block_proto_init() }

@@ -84,7 +84,7 @@ type Act int32
 
 const (
 	Act_ACT_UNSPECIFIED Act = 0
-	// Gives a learner a seat. Its generation must be the next.
+	// Lists a learner. Its generation must be the next.
 	Act_ACT_ENLIST Act = 1
 	// The learner has caught up.
 	Act_ACT_ADMIT Act = 2
@@ -92,29 +92,26 @@ const (
 	Act_ACT_CONFIRM Act = 3
 	// The replica is to leave.
 	Act_ACT_DISMISS Act = 4
-	// Takes the seat of a learner, or of a leaving replica that Raft has removed.
+	// Takes out of the list a learner, or a leaving replica that Raft has removed.
 	Act_ACT_STRIKE Act = 5
 	Act_ACT_LOSE   Act = 6
 	// A voter that was lost runs again. It may be leaving.
-	Act_ACT_FIND  Act = 7
-	Act_ACT_CHAIR Act = 8
-	// An operator gives up a lost replica on a node that runs on.
-	Act_ACT_GIVE_UP Act = 15
+	Act_ACT_FIND   Act = 7
+	Act_ACT_REHOME Act = 9
 )
 
 // Enum value maps for Act.
 var (
 	Act_name = map[int32]string{
-		0:  "ACT_UNSPECIFIED",
-		1:  "ACT_ENLIST",
-		2:  "ACT_ADMIT",
-		3:  "ACT_CONFIRM",
-		4:  "ACT_DISMISS",
-		5:  "ACT_STRIKE",
-		6:  "ACT_LOSE",
-		7:  "ACT_FIND",
-		8:  "ACT_CHAIR",
-		15: "ACT_GIVE_UP",
+		0: "ACT_UNSPECIFIED",
+		1: "ACT_ENLIST",
+		2: "ACT_ADMIT",
+		3: "ACT_CONFIRM",
+		4: "ACT_DISMISS",
+		5: "ACT_STRIKE",
+		6: "ACT_LOSE",
+		7: "ACT_FIND",
+		9: "ACT_REHOME",
 	}
 	Act_value = map[string]int32{
 		"ACT_UNSPECIFIED": 0,
@@ -125,8 +122,7 @@ var (
 		"ACT_STRIKE":      5,
 		"ACT_LOSE":        6,
 		"ACT_FIND":        7,
-		"ACT_CHAIR":       8,
-		"ACT_GIVE_UP":     15,
+		"ACT_REHOME":      9,
 	}
 )
 
@@ -182,7 +178,7 @@ type Node struct {
 	Draining bool `protobuf:"varint,15,opt,name=draining,proto3" json:"draining,omitempty"`
 	// An operator has said that it is gone for good. It is down, has no role, and has an incarnation that no disk has.
 	Removed bool `protobuf:"varint,16,opt,name=removed,proto3" json:"removed,omitempty"`
-	// Counts the starts after which it may have lacked shards that it had given receipts for (rule 8).
+	// Counts its restarts and its losses of files, after each of which it may lack shards that it gave receipts for (rule 8).
 	Crashes uint64 `protobuf:"varint,17,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	// The epoch of the last change that namespaces must be told of.
 	FateEpoch uint64 `protobuf:"varint,18,opt,name=fate_epoch,json=fateEpoch,proto3" json:"fate_epoch,omitempty"`
@@ -190,10 +186,12 @@ type Node struct {
 	WasStore bool `protobuf:"varint,24,opt,name=was_store,json=wasStore,proto3" json:"was_store,omitempty"`
 	// Its store's disk has died while the node runs. Namespaces take the store as written off; its replicas stay.
 	StoreDead bool `protobuf:"varint,30,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
-	// An operator has said that this earlier incarnation, and all before it, are gone for good (rule 8).
-	GivenUp uint32 `protobuf:"varint,47,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// It may give up all its replicas, which are damaged, or has done so and not yet reported them lost. No other node may count on them.
-	SettingAside  bool `protobuf:"varint,25,opt,name=setting_aside,json=settingAside,proto3" json:"setting_aside,omitempty"`
+	SettingAside bool `protobuf:"varint,25,opt,name=setting_aside,json=settingAside,proto3" json:"setting_aside,omitempty"`
+	// How many cores its process may use.
+	Cores uint32 `protobuf:"varint,40,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The cell of its store, which the root chooses. It is only policy.
+	Cell          uint32 `protobuf:"varint,41,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,18 +366,230 @@ func (x *Node) GetStoreDead() bool {
 	return false
 }
 
-func (x *Node) GetGivenUp() uint32 {
-	if x != nil {
-		return x.GivenUp
-	}
-	return 0
-}
-
 func (x *Node) GetSettingAside() bool {
 	if x != nil {
 		return x.SettingAside
 	}
 	return false
+}
+
+func (x *Node) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Node) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+// Home is a triple of meta nodes that many groups share, with the gateways for their small requests. It is only policy.
+type Home struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1, without gaps.
+	Id uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The first should lead. There are fewer than three only if the cluster has no more, and none once the home is given up.
+	Nodes    []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Gateways []uint32 `protobuf:"varint,3,rep,packed,name=gateways,proto3" json:"gateways,omitempty"`
+	// It has so much load that new namespaces should go elsewhere.
+	Hot bool `protobuf:"varint,4,opt,name=hot,proto3" json:"hot,omitempty"`
+	// The gateway for clients whose own fails them, or 0.
+	Standby uint32 `protobuf:"varint,6,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The cells that its namespaces write to. None means all.
+	Cells []uint32 `protobuf:"varint,7,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// The epoch of the last change.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Home) Reset() {
+	*x = Home{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Home) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Home) ProtoMessage() {}
+
+func (x *Home) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Home.ProtoReflect.Descriptor instead.
+func (*Home) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Home) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Home) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Home) GetGateways() []uint32 {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Home) GetHot() bool {
+	if x != nil {
+		return x.Hot
+	}
+	return false
+}
+
+func (x *Home) GetStandby() uint32 {
+	if x != nil {
+		return x.Standby
+	}
+	return 0
+}
+
+func (x *Home) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *Home) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// LoadReport is what a gateway tells the root's voters. It enters no log.
+type LoadReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rates []*Rate                `protobuf:"bytes,1,rep,name=rates,proto3" json:"rates,omitempty"`
+	// The gateway has much more to do than it last said.
+	Surge         bool `protobuf:"varint,2,opt,name=surge,proto3" json:"surge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LoadReport) GetRates() []*Rate {
+	if x != nil {
+		return x.Rates
+	}
+	return nil
+}
+
+func (x *LoadReport) GetSurge() bool {
+	if x != nil {
+		return x.Surge
+	}
+	return false
+}
+
+type Rate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	PerSecond     uint32                 `protobuf:"varint,2,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rate) Reset() {
+	*x = Rate{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rate) ProtoMessage() {}
+
+func (x *Rate) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rate.ProtoReflect.Descriptor instead.
+func (*Rate) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Rate) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *Rate) GetPerSecond() uint32 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
 }
 
 // Disk remembers what a disk became, so that its join can be repeated at any later time.
@@ -393,7 +603,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_clusterpb_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +615,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[1]
+	mi := &file_clusterpb_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +628,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Disk) GetNode() uint32 {
@@ -443,19 +653,19 @@ type Namespace struct {
 	// The group's first voters, as Raft IDs, and its first settings. Neither ever changes.
 	Founders      []uint64          `protobuf:"fixed64,3,rep,packed,name=founders,proto3" json:"founders,omitempty"`
 	FirstSettings *varvepb.Settings `protobuf:"bytes,4,opt,name=first_settings,json=firstSettings,proto3" json:"first_settings,omitempty"`
-	// Its voters, as its leader last reported them. It follows from `seating`.
+	// Its voters, as its leader last reported them. It follows from `replica_set`.
 	Replicas []uint64 `protobuf:"fixed64,5,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// Set once the namespace is deleted.
-	Tombstone     *Tombstone `protobuf:"bytes,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	Epoch         uint64     `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Seating       *Seating   `protobuf:"bytes,8,opt,name=seating,proto3" json:"seating,omitempty"`
+	Tombstone     *Tombstone  `protobuf:"bytes,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Epoch         uint64      `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ReplicaSet    *ReplicaSet `protobuf:"bytes,8,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_clusterpb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +677,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[2]
+	mi := &file_clusterpb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +690,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Namespace) GetId() uint64 {
@@ -532,45 +742,45 @@ func (x *Namespace) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Namespace) GetSeating() *Seating {
+func (x *Namespace) GetReplicaSet() *ReplicaSet {
 	if x != nil {
-		return x.Seating
+		return x.ReplicaSet
 	}
 	return nil
 }
 
-// Seating says where a group's replicas are, and where they are going.
-type Seating struct {
+// ReplicaSet says where a group's replicas are, and where they are going.
+type ReplicaSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every replica that the group has or may be given, with at most one on an incarnation.
-	Seats []*Seat `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
-	// The highest that a replica has had. One up to this generation that has no seat has left for good.
+	Replicas []*Replica `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The highest that a replica has had. One up to this generation that is not listed has left for good.
 	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// How many voters the group should have, if there are nodes enough.
 	Size uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	// The replica that should lead, or 0.
-	Chair uint64 `protobuf:"fixed64,4,opt,name=chair,proto3" json:"chair,omitempty"`
+	// Where its replicas should be, or 0. The root has none.
+	Home uint32 `protobuf:"varint,6,opt,name=home,proto3" json:"home,omitempty"`
 	// The epoch of the last change.
 	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Seating) Reset() {
-	*x = Seating{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+func (x *ReplicaSet) Reset() {
+	*x = ReplicaSet{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Seating) String() string {
+func (x *ReplicaSet) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Seating) ProtoMessage() {}
+func (*ReplicaSet) ProtoMessage() {}
 
-func (x *Seating) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[3]
+func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,50 +791,50 @@ func (x *Seating) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Seating.ProtoReflect.Descriptor instead.
-func (*Seating) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{3}
+// Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
+func (*ReplicaSet) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Seating) GetSeats() []*Seat {
+func (x *ReplicaSet) GetReplicas() []*Replica {
 	if x != nil {
-		return x.Seats
+		return x.Replicas
 	}
 	return nil
 }
 
-func (x *Seating) GetGeneration() uint32 {
+func (x *ReplicaSet) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
 }
 
-func (x *Seating) GetSize() uint32 {
+func (x *ReplicaSet) GetSize() uint32 {
 	if x != nil {
 		return x.Size
 	}
 	return 0
 }
 
-func (x *Seating) GetChair() uint64 {
+func (x *ReplicaSet) GetHome() uint32 {
 	if x != nil {
-		return x.Chair
+		return x.Home
 	}
 	return 0
 }
 
-func (x *Seating) GetEpoch() uint64 {
+func (x *ReplicaSet) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-type Seat struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Replica uint64                 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
-	Stage   Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=varve.cluster.Stage" json:"stage,omitempty"`
+type Replica struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Stage Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=varve.cluster.Stage" json:"stage,omitempty"`
 	// No node had a replica with this ID before it had a map of this epoch.
 	ListedEpoch uint64 `protobuf:"varint,3,opt,name=listed_epoch,json=listedEpoch,proto3" json:"listed_epoch,omitempty"`
 	// It has stopped for good or been dropped, or it is new and does not catch up.
@@ -632,28 +842,26 @@ type Seat struct {
 	// The voter that is to leave once this one votes, or 0.
 	Replaces uint64 `protobuf:"fixed64,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// It is wanted only for as long as the node of that voter is down or draining.
-	StandIn bool `protobuf:"varint,6,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
-	// An operator has said that, for as long as it is lost, nobody need wait for it (rule 8).
-	GivenUp       bool `protobuf:"varint,15,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	StandIn       bool `protobuf:"varint,6,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Seat) Reset() {
-	*x = Seat{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[4]
+func (x *Replica) Reset() {
+	*x = Replica{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Seat) String() string {
+func (x *Replica) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Seat) ProtoMessage() {}
+func (*Replica) ProtoMessage() {}
 
-func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[4]
+func (x *Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,56 +872,49 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Seat.ProtoReflect.Descriptor instead.
-func (*Seat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{4}
+// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
+func (*Replica) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Seat) GetReplica() uint64 {
+func (x *Replica) GetId() uint64 {
 	if x != nil {
-		return x.Replica
+		return x.Id
 	}
 	return 0
 }
 
-func (x *Seat) GetStage() Stage {
+func (x *Replica) GetStage() Stage {
 	if x != nil {
 		return x.Stage
 	}
 	return Stage_STAGE_VOTER
 }
 
-func (x *Seat) GetListedEpoch() uint64 {
+func (x *Replica) GetListedEpoch() uint64 {
 	if x != nil {
 		return x.ListedEpoch
 	}
 	return 0
 }
 
-func (x *Seat) GetLost() bool {
+func (x *Replica) GetLost() bool {
 	if x != nil {
 		return x.Lost
 	}
 	return false
 }
 
-func (x *Seat) GetReplaces() uint64 {
+func (x *Replica) GetReplaces() uint64 {
 	if x != nil {
 		return x.Replaces
 	}
 	return 0
 }
 
-func (x *Seat) GetStandIn() bool {
+func (x *Replica) GetStandIn() bool {
 	if x != nil {
 		return x.StandIn
-	}
-	return false
-}
-
-func (x *Seat) GetGivenUp() bool {
-	if x != nil {
-		return x.GivenUp
 	}
 	return false
 }
@@ -730,7 +931,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_clusterpb_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +943,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[5]
+	mi := &file_clusterpb_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +956,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tombstone) GetSealIndex() uint64 {
@@ -772,6 +973,95 @@ func (x *Tombstone) GetNameRetired() bool {
 	return false
 }
 
+// Key is an access key. Its secret follows from the cluster's token, and is stored nowhere.
+type Key struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Never used twice. The key of anonymous callers has the empty one.
+	AccessKey string `protobuf:"bytes,1,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
+	// No two keys that are not revoked have the same.
+	Name  string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Admin bool   `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
+	// In the order of their namespaces, and none with the right NONE.
+	Grants []*varvepb.Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
+	// For good. The record stays, so that the news spreads.
+	Revoked       bool   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Key) Reset() {
+	*x = Key{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Key) ProtoMessage() {}
+
+func (x *Key) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Key.ProtoReflect.Descriptor instead.
+func (*Key) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Key) GetAccessKey() string {
+	if x != nil {
+		return x.AccessKey
+	}
+	return ""
+}
+
+func (x *Key) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Key) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
+func (x *Key) GetGrants() []*varvepb.Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Key) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+func (x *Key) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Delta holds every record of the map that changed after `since`, up to `epoch`.
 type Delta struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -780,16 +1070,18 @@ type Delta struct {
 	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Nodes      []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Namespaces []*Namespace           `protobuf:"bytes,5,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
-	// The root group's voters, as Raft IDs. They follow from `root_seating`.
-	Root          []uint64 `protobuf:"fixed64,6,rep,packed,name=root,proto3" json:"root,omitempty"`
-	RootSeating   *Seating `protobuf:"bytes,7,opt,name=root_seating,json=rootSeating,proto3" json:"root_seating,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The root group's voters, as Raft IDs. They follow from `root_replica_set`.
+	Root           []uint64    `protobuf:"fixed64,6,rep,packed,name=root,proto3" json:"root,omitempty"`
+	RootReplicaSet *ReplicaSet `protobuf:"bytes,7,opt,name=root_replica_set,json=rootReplicaSet,proto3" json:"root_replica_set,omitempty"`
+	Keys           []*Key      `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
+	Homes          []*Home     `protobuf:"bytes,20,rep,name=homes,proto3" json:"homes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_clusterpb_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +1093,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[6]
+	mi := &file_clusterpb_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +1106,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delta) GetClusterId() string {
@@ -859,9 +1151,23 @@ func (x *Delta) GetRoot() []uint64 {
 	return nil
 }
 
-func (x *Delta) GetRootSeating() *Seating {
+func (x *Delta) GetRootReplicaSet() *ReplicaSet {
 	if x != nil {
-		return x.RootSeating
+		return x.RootReplicaSet
+	}
+	return nil
+}
+
+func (x *Delta) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Delta) GetHomes() []*Home {
+	if x != nil {
+		return x.Homes
 	}
 	return nil
 }
@@ -876,7 +1182,8 @@ type Command struct {
 	//	*Command_Join
 	//	*Command_UpdateNode
 	//	*Command_RemoveNode
-	//	*Command_Reseat
+	//	*Command_ChangeReplicas
+	//	*Command_PutKey
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -884,7 +1191,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_clusterpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1203,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[7]
+	mi := &file_clusterpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1216,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -964,10 +1271,19 @@ func (x *Command) GetRemoveNode() *RemoveNode {
 	return nil
 }
 
-func (x *Command) GetReseat() *Reseat {
+func (x *Command) GetChangeReplicas() *ChangeReplicas {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Reseat); ok {
-			return x.Reseat
+		if x, ok := x.Op.(*Command_ChangeReplicas); ok {
+			return x.ChangeReplicas
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPutKey() *Key {
+	if x != nil {
+		if x, ok := x.Op.(*Command_PutKey); ok {
+			return x.PutKey
 		}
 	}
 	return nil
@@ -997,8 +1313,13 @@ type Command_RemoveNode struct {
 	RemoveNode *RemoveNode `protobuf:"bytes,16,opt,name=remove_node,json=removeNode,proto3,oneof"`
 }
 
-type Command_Reseat struct {
-	Reseat *Reseat `protobuf:"bytes,5,opt,name=reseat,proto3,oneof"`
+type Command_ChangeReplicas struct {
+	ChangeReplicas *ChangeReplicas `protobuf:"bytes,5,opt,name=changeReplicas,proto3,oneof"`
+}
+
+type Command_PutKey struct {
+	// Creates, changes or revokes a key, if its record still has the epoch given: 0 for a new one.
+	PutKey *Key `protobuf:"bytes,12,opt,name=put_key,json=putKey,proto3,oneof"`
 }
 
 func (*Command_CreateNamespace) isCommand_Op() {}
@@ -1011,7 +1332,9 @@ func (*Command_UpdateNode) isCommand_Op() {}
 
 func (*Command_RemoveNode) isCommand_Op() {}
 
-func (*Command_Reseat) isCommand_Op() {}
+func (*Command_ChangeReplicas) isCommand_Op() {}
+
+func (*Command_PutKey) isCommand_Op() {}
 
 // Join makes a disk a member: a new node, or the next incarnation of the node with that name.
 type Join struct {
@@ -1020,7 +1343,7 @@ type Join struct {
 	Node *Node `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The epoch of the record that had the name when the disk asked to join, or 0 if none had.
 	SeenEpoch uint64 `protobuf:"varint,2,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
-	// From a member that has found its disk unfit: the incarnation that it was.
+	// From a member that has found its disk rolled back: the incarnation that it was.
 	FormerIncarnation uint32 `protobuf:"varint,3,opt,name=former_incarnation,json=formerIncarnation,proto3" json:"former_incarnation,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1028,7 +1351,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1363,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[8]
+	mi := &file_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1376,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Join) GetNode() *Node {
@@ -1094,14 +1417,15 @@ type UpdateNode struct {
 	SeenFatesEpoch uint64 `protobuf:"varint,10,opt,name=seen_fates_epoch,json=seenFatesEpoch,proto3" json:"seen_fates_epoch,omitempty"`
 	StoreDead      *bool  `protobuf:"varint,15,opt,name=store_dead,json=storeDead,proto3,oneof" json:"store_dead,omitempty"`
 	// To set it is refused while a group needs the node for its majority.
-	SettingAside  *bool `protobuf:"varint,11,opt,name=setting_aside,json=settingAside,proto3,oneof" json:"setting_aside,omitempty"`
+	SettingAside  *bool   `protobuf:"varint,11,opt,name=setting_aside,json=settingAside,proto3,oneof" json:"setting_aside,omitempty"`
+	Cores         *uint32 `protobuf:"varint,20,opt,name=cores,proto3,oneof" json:"cores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateNode) Reset() {
 	*x = UpdateNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1437,7 @@ func (x *UpdateNode) String() string {
 func (*UpdateNode) ProtoMessage() {}
 
 func (x *UpdateNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1450,7 @@ func (x *UpdateNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNode.ProtoReflect.Descriptor instead.
 func (*UpdateNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateNode) GetId() uint32 {
@@ -1213,6 +1537,13 @@ func (x *UpdateNode) GetSettingAside() bool {
 	return false
 }
 
+func (x *UpdateNode) GetCores() uint32 {
+	if x != nil && x.Cores != nil {
+		return *x.Cores
+	}
+	return 0
+}
+
 // RemoveNode says that an incarnation is gone for good, if its record is still the one that the sender saw.
 // If it has a successor already, that is left alone.
 type RemoveNode struct {
@@ -1228,7 +1559,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1571,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1584,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveNode) GetId() uint32 {
@@ -1284,29 +1615,31 @@ func (x *RemoveNode) GetForce() bool {
 	return false
 }
 
-// Reseat changes the seatings of many groups in one epoch. A change that is refused is passed over.
-type Reseat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*SeatChange          `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+// ChangeReplicas changes the replica sets of many groups in one epoch. A change that is refused is passed over.
+type ChangeReplicas struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*ReplicaChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Each replaces the record with its ID, if that still has the epoch given: 0 for a new one.
+	Homes         []*Home `protobuf:"bytes,2,rep,name=homes,proto3" json:"homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reseat) Reset() {
-	*x = Reseat{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+func (x *ChangeReplicas) Reset() {
+	*x = ChangeReplicas{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reseat) String() string {
+func (x *ChangeReplicas) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reseat) ProtoMessage() {}
+func (*ChangeReplicas) ProtoMessage() {}
 
-func (x *Reseat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,47 +1650,56 @@ func (x *Reseat) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reseat.ProtoReflect.Descriptor instead.
-func (*Reseat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+// Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
+func (*ChangeReplicas) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Reseat) GetChanges() []*SeatChange {
+func (x *ChangeReplicas) GetChanges() []*ReplicaChange {
 	if x != nil {
 		return x.Changes
 	}
 	return nil
 }
 
-// SeatChange changes one seat, if the group's seating is still the one that the sender saw.
-type SeatChange struct {
+func (x *ChangeReplicas) GetHomes() []*Home {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+// ReplicaChange changes one replica, if the group's replica set is still the one that the sender saw.
+type ReplicaChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Group     uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
 	SeenEpoch uint64                 `protobuf:"varint,2,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	Replica   uint64                 `protobuf:"fixed64,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	Act       Act                    `protobuf:"varint,4,opt,name=act,proto3,enum=varve.cluster.Act" json:"act,omitempty"`
-	// For ACT_ENLIST, as in Seat.
-	Replaces      uint64 `protobuf:"fixed64,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	StandIn       bool   `protobuf:"varint,6,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	// For ACT_ENLIST, as in Replica.
+	Replaces uint64 `protobuf:"fixed64,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	StandIn  bool   `protobuf:"varint,6,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	// For ACT_REHOME, which names no replica.
+	Home          uint32 `protobuf:"varint,7,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SeatChange) Reset() {
-	*x = SeatChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[12]
+func (x *ReplicaChange) Reset() {
+	*x = ReplicaChange{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SeatChange) String() string {
+func (x *ReplicaChange) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SeatChange) ProtoMessage() {}
+func (*ReplicaChange) ProtoMessage() {}
 
-func (x *SeatChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[12]
+func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,51 +1710,58 @@ func (x *SeatChange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SeatChange.ProtoReflect.Descriptor instead.
-func (*SeatChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+// Deprecated: Use ReplicaChange.ProtoReflect.Descriptor instead.
+func (*ReplicaChange) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *SeatChange) GetGroup() uint64 {
+func (x *ReplicaChange) GetGroup() uint64 {
 	if x != nil {
 		return x.Group
 	}
 	return 0
 }
 
-func (x *SeatChange) GetSeenEpoch() uint64 {
+func (x *ReplicaChange) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
 	}
 	return 0
 }
 
-func (x *SeatChange) GetReplica() uint64 {
+func (x *ReplicaChange) GetReplica() uint64 {
 	if x != nil {
 		return x.Replica
 	}
 	return 0
 }
 
-func (x *SeatChange) GetAct() Act {
+func (x *ReplicaChange) GetAct() Act {
 	if x != nil {
 		return x.Act
 	}
 	return Act_ACT_UNSPECIFIED
 }
 
-func (x *SeatChange) GetReplaces() uint64 {
+func (x *ReplicaChange) GetReplaces() uint64 {
 	if x != nil {
 		return x.Replaces
 	}
 	return 0
 }
 
-func (x *SeatChange) GetStandIn() bool {
+func (x *ReplicaChange) GetStandIn() bool {
 	if x != nil {
 		return x.StandIn
 	}
 	return false
+}
+
+func (x *ReplicaChange) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
 }
 
 type CreateNamespace struct {
@@ -1427,7 +1776,7 @@ type CreateNamespace struct {
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1788,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1801,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateNamespace) GetId() uint64 {
@@ -1493,7 +1842,7 @@ type DeleteNamespace struct {
 
 func (x *DeleteNamespace) Reset() {
 	*x = DeleteNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1854,7 @@ func (x *DeleteNamespace) String() string {
 func (*DeleteNamespace) ProtoMessage() {}
 
 func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1867,7 @@ func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespace.ProtoReflect.Descriptor instead.
 func (*DeleteNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteNamespace) GetId() uint64 {
@@ -1548,7 +1897,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1909,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1922,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -1601,7 +1950,7 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xc6\x04\n" +
+	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xd5\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1627,12 +1976,29 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"fate_epoch\x18\x12 \x01(\x04R\tfateEpoch\x12\x1b\n" +
 	"\twas_store\x18\x18 \x01(\bR\bwasStore\x12\x1d\n" +
 	"\n" +
-	"store_dead\x18\x1e \x01(\bR\tstoreDead\x12\x19\n" +
-	"\bgiven_up\x18/ \x01(\rR\agivenUp\x12#\n" +
-	"\rsetting_aside\x18\x19 \x01(\bR\fsettingAside\"<\n" +
+	"store_dead\x18\x1e \x01(\bR\tstoreDead\x12#\n" +
+	"\rsetting_aside\x18\x19 \x01(\bR\fsettingAside\x12\x14\n" +
+	"\x05cores\x18( \x01(\rR\x05cores\x12\x12\n" +
+	"\x04cell\x18) \x01(\rR\x04cell\"\xa0\x01\n" +
+	"\x04Home\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1a\n" +
+	"\bgateways\x18\x03 \x03(\rR\bgateways\x12\x10\n" +
+	"\x03hot\x18\x04 \x01(\bR\x03hot\x12\x18\n" +
+	"\astandby\x18\x06 \x01(\rR\astandby\x12\x14\n" +
+	"\x05cells\x18\a \x03(\rR\x05cells\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"M\n" +
+	"\n" +
+	"LoadReport\x12)\n" +
+	"\x05rates\x18\x01 \x03(\v2\x13.varve.cluster.RateR\x05rates\x12\x14\n" +
+	"\x05surge\x18\x02 \x01(\bR\x05surge\"C\n" +
+	"\x04Rate\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xa2\x02\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xac\x02\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -1640,28 +2006,37 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0efirst_settings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\rfirstSettings\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\x06R\breplicas\x126\n" +
 	"\ttombstone\x18\x06 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\x120\n" +
-	"\aseating\x18\b \x01(\v2\x16.varve.cluster.SeatingR\aseating\"\x94\x01\n" +
-	"\aSeating\x12)\n" +
-	"\x05seats\x18\x01 \x03(\v2\x13.varve.cluster.SeatR\x05seats\x12\x1e\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12:\n" +
+	"\vreplica_set\x18\b \x01(\v2\x19.varve.cluster.ReplicaSetR\n" +
+	"replicaSet\"\x9e\x01\n" +
+	"\n" +
+	"ReplicaSet\x122\n" +
+	"\breplicas\x18\x01 \x03(\v2\x16.varve.cluster.ReplicaR\breplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\x12\x14\n" +
-	"\x05chair\x18\x04 \x01(\x06R\x05chair\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xd5\x01\n" +
-	"\x04Seat\x12\x18\n" +
-	"\areplica\x18\x01 \x01(\x06R\areplica\x12*\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
+	"\x04home\x18\x06 \x01(\rR\x04home\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xb3\x01\n" +
+	"\aReplica\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x14.varve.cluster.StageR\x05stage\x12!\n" +
 	"\flisted_epoch\x18\x03 \x01(\x04R\vlistedEpoch\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
-	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x19\n" +
-	"\bgiven_up\x18\x0f \x01(\bR\agivenUp\"M\n" +
+	"\bstand_in\x18\x06 \x01(\bR\astandIn\"M\n" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"seal_index\x18\x01 \x01(\x04R\tsealIndex\x12!\n" +
-	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\"\x86\x02\n" +
+	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\"\xa7\x01\n" +
+	"\x03Key\x12\x1d\n" +
+	"\n" +
+	"access_key\x18\x01 \x01(\tR\taccessKey\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05admin\x18\x03 \x01(\bR\x05admin\x12'\n" +
+	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
+	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xe3\x02\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1671,8 +2046,10 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x05 \x03(\v2\x18.varve.cluster.NamespaceR\n" +
 	"namespaces\x12\x12\n" +
-	"\x04root\x18\x06 \x03(\x06R\x04root\x129\n" +
-	"\froot_seating\x18\a \x01(\v2\x16.varve.cluster.SeatingR\vrootSeating\"\x81\x03\n" +
+	"\x04root\x18\x06 \x03(\x06R\x04root\x12C\n" +
+	"\x10root_replica_set\x18\a \x01(\v2\x19.varve.cluster.ReplicaSetR\x0erootReplicaSet\x12&\n" +
+	"\x04keys\x18\f \x03(\v2\x12.varve.cluster.KeyR\x04keys\x12)\n" +
+	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\"\xc8\x03\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -1680,14 +2057,15 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vupdate_node\x18\x04 \x01(\v2\x19.varve.cluster.UpdateNodeH\x00R\n" +
 	"updateNode\x12<\n" +
 	"\vremove_node\x18\x10 \x01(\v2\x19.varve.cluster.RemoveNodeH\x00R\n" +
-	"removeNode\x12/\n" +
-	"\x06reseat\x18\x05 \x01(\v2\x15.varve.cluster.ReseatH\x00R\x06reseatB\x04\n" +
+	"removeNode\x12G\n" +
+	"\x0echangeReplicas\x18\x05 \x01(\v2\x1d.varve.cluster.ChangeReplicasH\x00R\x0echangeReplicas\x12-\n" +
+	"\aput_key\x18\f \x01(\v2\x12.varve.cluster.KeyH\x00R\x06putKeyB\x04\n" +
 	"\x02op\"}\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.varve.cluster.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12-\n" +
-	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\"\xf4\x03\n" +
+	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\"\x99\x04\n" +
 	"\n" +
 	"UpdateNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
@@ -1706,7 +2084,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x0eseenFatesEpoch\x12\"\n" +
 	"\n" +
 	"store_dead\x18\x0f \x01(\bH\x05R\tstoreDead\x88\x01\x01\x12(\n" +
-	"\rsetting_aside\x18\v \x01(\bH\x06R\fsettingAside\x88\x01\x01B\a\n" +
+	"\rsetting_aside\x18\v \x01(\bH\x06R\fsettingAside\x88\x01\x01\x12\x19\n" +
+	"\x05cores\x18\x14 \x01(\rH\aR\x05cores\x88\x01\x01B\a\n" +
 	"\x05_downB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
@@ -1714,25 +2093,27 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\f_written_offB\v\n" +
 	"\t_drainingB\r\n" +
 	"\v_store_deadB\x10\n" +
-	"\x0e_setting_aside\"s\n" +
+	"\x0e_setting_asideB\b\n" +
+	"\x06_cores\"s\n" +
 	"\n" +
 	"RemoveNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\"=\n" +
-	"\x06Reseat\x123\n" +
-	"\achanges\x18\x01 \x03(\v2\x19.varve.cluster.SeatChangeR\achanges\"\xb8\x01\n" +
-	"\n" +
-	"SeatChange\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"s\n" +
+	"\x0eChangeReplicas\x126\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.varve.cluster.ReplicaChangeR\achanges\x12)\n" +
+	"\x05homes\x18\x02 \x03(\v2\x13.varve.cluster.HomeR\x05homes\"\xcf\x01\n" +
+	"\rReplicaChange\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\x06R\areplica\x12$\n" +
 	"\x03act\x18\x04 \x01(\x0e2\x12.varve.cluster.ActR\x03act\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
-	"\bstand_in\x18\x06 \x01(\bR\astandIn\"\x81\x01\n" +
+	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
+	"\x04home\x18\a \x01(\rR\x04home\"\x81\x01\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -1749,7 +2130,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vSTAGE_VOTER\x10\x00\x12\x11\n" +
 	"\rSTAGE_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eSTAGE_ADMITTED\x10\x02\x12\x11\n" +
-	"\rSTAGE_LEAVING\x10\x03*\xa7\x01\n" +
+	"\rSTAGE_LEAVING\x10\x03*\x97\x01\n" +
 	"\x03Act\x12\x13\n" +
 	"\x0fACT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1760,9 +2141,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ACT_STRIKE\x10\x05\x12\f\n" +
 	"\bACT_LOSE\x10\x06\x12\f\n" +
-	"\bACT_FIND\x10\a\x12\r\n" +
-	"\tACT_CHAIR\x10\b\x12\x0f\n" +
-	"\vACT_GIVE_UP\x10\x0fB4Z2github.com/tidewater-imaging/varve/proto/clusterpbb\x06proto3"
+	"\bACT_FIND\x10\a\x12\x0e\n" +
+	"\n" +
+	"ACT_REHOME\x10\tB4Z2github.com/tidewater-imaging/varve/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_cluster_proto_rawDescOnce sync.Once
@@ -1777,56 +2158,67 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
 	(*Node)(nil),             // 2: varve.cluster.Node
-	(*Disk)(nil),             // 3: varve.cluster.Disk
-	(*Namespace)(nil),        // 4: varve.cluster.Namespace
-	(*Seating)(nil),          // 5: varve.cluster.Seating
-	(*Seat)(nil),             // 6: varve.cluster.Seat
-	(*Tombstone)(nil),        // 7: varve.cluster.Tombstone
-	(*Delta)(nil),            // 8: varve.cluster.Delta
-	(*Command)(nil),          // 9: varve.cluster.Command
-	(*Join)(nil),             // 10: varve.cluster.Join
-	(*UpdateNode)(nil),       // 11: varve.cluster.UpdateNode
-	(*RemoveNode)(nil),       // 12: varve.cluster.RemoveNode
-	(*Reseat)(nil),           // 13: varve.cluster.Reseat
-	(*SeatChange)(nil),       // 14: varve.cluster.SeatChange
-	(*CreateNamespace)(nil),  // 15: varve.cluster.CreateNamespace
-	(*DeleteNamespace)(nil),  // 16: varve.cluster.DeleteNamespace
-	(*Result)(nil),           // 17: varve.cluster.Result
-	(*varvepb.Settings)(nil), // 18: varve.v1.Settings
-	(*varvepb.Error)(nil),    // 19: varve.v1.Error
+	(*Home)(nil),             // 3: varve.cluster.Home
+	(*LoadReport)(nil),       // 4: varve.cluster.LoadReport
+	(*Rate)(nil),             // 5: varve.cluster.Rate
+	(*Disk)(nil),             // 6: varve.cluster.Disk
+	(*Namespace)(nil),        // 7: varve.cluster.Namespace
+	(*ReplicaSet)(nil),       // 8: varve.cluster.ReplicaSet
+	(*Replica)(nil),          // 9: varve.cluster.Replica
+	(*Tombstone)(nil),        // 10: varve.cluster.Tombstone
+	(*Key)(nil),              // 11: varve.cluster.Key
+	(*Delta)(nil),            // 12: varve.cluster.Delta
+	(*Command)(nil),          // 13: varve.cluster.Command
+	(*Join)(nil),             // 14: varve.cluster.Join
+	(*UpdateNode)(nil),       // 15: varve.cluster.UpdateNode
+	(*RemoveNode)(nil),       // 16: varve.cluster.RemoveNode
+	(*ChangeReplicas)(nil),   // 17: varve.cluster.ChangeReplicas
+	(*ReplicaChange)(nil),    // 18: varve.cluster.ReplicaChange
+	(*CreateNamespace)(nil),  // 19: varve.cluster.CreateNamespace
+	(*DeleteNamespace)(nil),  // 20: varve.cluster.DeleteNamespace
+	(*Result)(nil),           // 21: varve.cluster.Result
+	(*varvepb.Settings)(nil), // 22: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 23: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 24: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
-	18, // 0: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
-	7,  // 1: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
-	5,  // 2: varve.cluster.Namespace.seating:type_name -> varve.cluster.Seating
-	6,  // 3: varve.cluster.Seating.seats:type_name -> varve.cluster.Seat
-	0,  // 4: varve.cluster.Seat.stage:type_name -> varve.cluster.Stage
-	2,  // 5: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
-	4,  // 6: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
-	5,  // 7: varve.cluster.Delta.root_seating:type_name -> varve.cluster.Seating
-	15, // 8: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	16, // 9: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	10, // 10: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	11, // 11: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	12, // 12: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	13, // 13: varve.cluster.Command.reseat:type_name -> varve.cluster.Reseat
-	2,  // 14: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	14, // 15: varve.cluster.Reseat.changes:type_name -> varve.cluster.SeatChange
-	1,  // 16: varve.cluster.SeatChange.act:type_name -> varve.cluster.Act
-	18, // 17: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	7,  // 18: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	19, // 19: varve.cluster.Result.error:type_name -> varve.v1.Error
-	3,  // 20: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
+	22, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	10, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
+	8,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
+	9,  // 4: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
+	0,  // 5: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
+	23, // 6: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	2,  // 7: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
+	7,  // 8: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
+	8,  // 9: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
+	11, // 10: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
+	3,  // 11: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
+	19, // 12: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	20, // 13: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	14, // 14: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	15, // 15: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	16, // 16: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	17, // 17: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	11, // 18: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	2,  // 19: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	18, // 20: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	3,  // 21: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 22: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	22, // 23: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	10, // 24: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	24, // 25: varve.cluster.Result.error:type_name -> varve.v1.Error
+	6,  // 26: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -1834,22 +2226,23 @@ func file_clusterpb_cluster_proto_init() {
 	if File_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_clusterpb_cluster_proto_msgTypes[7].OneofWrappers = []any{
+	file_clusterpb_cluster_proto_msgTypes[11].OneofWrappers = []any{
 		(*Command_CreateNamespace)(nil),
 		(*Command_DeleteNamespace)(nil),
 		(*Command_Join)(nil),
 		(*Command_UpdateNode)(nil),
 		(*Command_RemoveNode)(nil),
-		(*Command_Reseat)(nil),
+		(*Command_ChangeReplicas)(nil),
+		(*Command_PutKey)(nil),
 	}
-	file_clusterpb_cluster_proto_msgTypes[9].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

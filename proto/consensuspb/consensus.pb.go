@@ -263,17 +263,13 @@ func (x *Message) GetAnswer() *Answer {
 	return nil
 }
 
-// Probe is how a replica on probation asks another what it may have forgotten.
+// Probe is how a replica in recovery asks another what it may have forgotten.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Asks a leader to commit an entry without the sender, and then to say so.
-	Plea    bool     `protobuf:"varint,2,opt,name=plea,proto3" json:"plea,omitempty"`
-	Members *Members `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
-	// How far the sender has applied, and how its log ends. The answer lists the changes of voters that these leave out.
-	Applied       uint64 `protobuf:"varint,4,opt,name=applied,proto3" json:"applied,omitempty"`
-	LastTerm      uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Plea          bool     `protobuf:"varint,2,opt,name=plea,proto3" json:"plea,omitempty"`
+	Members       *Members `protobuf:"bytes,3,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,27 +325,6 @@ func (x *Probe) GetMembers() *Members {
 	return nil
 }
 
-func (x *Probe) GetApplied() uint64 {
-	if x != nil {
-		return x.Applied
-	}
-	return 0
-}
-
-func (x *Probe) GetLastTerm() uint64 {
-	if x != nil {
-		return x.LastTerm
-	}
-	return 0
-}
-
-func (x *Probe) GetLastIndex() uint64 {
-	if x != nil {
-		return x.LastIndex
-	}
-	return 0
-}
-
 // Answer tells how a replica stood at some time after a probe was sent.
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -364,12 +339,10 @@ type Answer struct {
 	Members *Members `protobuf:"bytes,7,opt,name=members,proto3" json:"members,omitempty"`
 	// Learners that the sender's log makes voters, in entries that it has not applied. The key is the index.
 	Promotions map[uint64]uint64 `protobuf:"bytes,8,rep,name=promotions,proto3" json:"promotions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The replica has stopped, or is no longer there. It cannot campaign, and tells of no members.
-	Lost bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Its log is gone or has forgotten something, so the term and the last entry are left out.
-	NoLog bool `protobuf:"varint,10,opt,name=no_log,json=noLog,proto3" json:"no_log,omitempty"`
-	// Left out if the log no longer reaches back to the probe's.
-	Changes       *Changes `protobuf:"bytes,11,opt,name=changes,proto3" json:"changes,omitempty"`
+	// The replica does not run. It cannot campaign, and tells of no members.
+	Stopped bool `protobuf:"varint,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Its disk has lost it, so the term and the last entry are left out.
+	NoLog         bool `protobuf:"varint,10,opt,name=no_log,json=noLog,proto3" json:"no_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,9 +433,9 @@ func (x *Answer) GetPromotions() map[uint64]uint64 {
 	return nil
 }
 
-func (x *Answer) GetLost() bool {
+func (x *Answer) GetStopped() bool {
 	if x != nil {
-		return x.Lost
+		return x.Stopped
 	}
 	return false
 }
@@ -472,66 +445,6 @@ func (x *Answer) GetNoLog() bool {
 		return x.NoLog
 	}
 	return false
-}
-
-func (x *Answer) GetChanges() *Changes {
-	if x != nil {
-		return x.Changes
-	}
-	return nil
-}
-
-// Changes are those of members in a stretch of a log, be they committed or not.
-type Changes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Promoted      []uint64               `protobuf:"fixed64,1,rep,packed,name=promoted,proto3" json:"promoted,omitempty"`
-	Removed       []uint64               `protobuf:"fixed64,2,rep,packed,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Changes) Reset() {
-	*x = Changes{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Changes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Changes) ProtoMessage() {}
-
-func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
-func (*Changes) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Changes) GetPromoted() []uint64 {
-	if x != nil {
-		return x.Promoted
-	}
-	return nil
-}
-
-func (x *Changes) GetRemoved() []uint64 {
-	if x != nil {
-		return x.Removed
-	}
-	return nil
 }
 
 // Members are the voters as of a committed entry.
@@ -546,7 +459,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_consensuspb_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +471,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_consensuspb_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +484,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Members) GetIndex() uint64 {
@@ -607,7 +520,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +532,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +545,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -665,16 +578,14 @@ type Applied struct {
 	Voters   []uint64               `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners []uint64               `protobuf:"fixed64,5,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// The voter that the last change of members removed, if it did that.
-	Departed uint64 `protobuf:"fixed64,15,opt,name=departed,proto3" json:"departed,omitempty"`
-	// The last entry that asked for a change of members, or 0.
-	ChangedAt     uint64 `protobuf:"varint,16,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
+	Departed      uint64 `protobuf:"fixed64,15,opt,name=departed,proto3" json:"departed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +597,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +610,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Applied) GetReplica() uint64 {
@@ -744,13 +655,6 @@ func (x *Applied) GetDeparted() uint64 {
 	return 0
 }
 
-func (x *Applied) GetChangedAt() uint64 {
-	if x != nil {
-		return x.ChangedAt
-	}
-	return 0
-}
-
 // Paired is the row that says that the tables have had a log beside them.
 type Paired struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +664,7 @@ type Paired struct {
 
 func (x *Paired) Reset() {
 	*x = Paired{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +676,7 @@ func (x *Paired) String() string {
 func (*Paired) ProtoMessage() {}
 
 func (x *Paired) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +689,7 @@ func (x *Paired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paired.ProtoReflect.Descriptor instead.
 func (*Paired) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 // Disputed is the row that says that a replica differs from another, and that no majority has settled it.
@@ -797,7 +701,7 @@ type Disputed struct {
 
 func (x *Disputed) Reset() {
 	*x = Disputed{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +713,7 @@ func (x *Disputed) String() string {
 func (*Disputed) ProtoMessage() {}
 
 func (x *Disputed) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +726,7 @@ func (x *Disputed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disputed.ProtoReflect.Descriptor instead.
 func (*Disputed) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 // DigestQuery asks a replica for the digest of its rows at a checkpoint.
@@ -838,7 +742,7 @@ type DigestQuery struct {
 
 func (x *DigestQuery) Reset() {
 	*x = DigestQuery{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +754,7 @@ func (x *DigestQuery) String() string {
 func (*DigestQuery) ProtoMessage() {}
 
 func (x *DigestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +767,7 @@ func (x *DigestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestQuery.ProtoReflect.Descriptor instead.
 func (*DigestQuery) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DigestQuery) GetFormat() uint32 {
@@ -907,7 +811,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +823,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +836,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Digest) GetSum() []byte {
@@ -970,7 +874,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +886,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +899,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetFormat() uint32 {
@@ -1038,7 +942,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +954,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +967,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetKeys() [][]byte {
@@ -1101,7 +1005,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1017,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1030,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SegmentHeader) GetNumber() uint64 {
@@ -1166,7 +1070,7 @@ type ReplicaState struct {
 	IncomingIndex uint64 `protobuf:"varint,8,opt,name=incoming_index,json=incomingIndex,proto3" json:"incoming_index,omitempty"`
 	// The replica is gone, and its ID is spent.
 	Dropped bool `protobuf:"varint,9,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	// If not empty, why the replica's rows cannot be believed. It never runs again.
+	// If not empty, why the replica's rows cannot be believed, or were lost. It never runs again.
 	Condemned     string `protobuf:"bytes,20,opt,name=condemned,proto3" json:"condemned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1174,7 +1078,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1090,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1103,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaState) GetReplica() uint64 {
@@ -1300,15 +1204,11 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05nudge\x18\x0e \x01(\bR\x05nudge\x12#\n" +
 	"\rtrouble_ticks\x18\x0f \x01(\x04R\ftroubleTicks\x12,\n" +
 	"\x05probe\x18\x1e \x01(\v2\x16.varve.consensus.ProbeR\x05probe\x12/\n" +
-	"\x06answer\x18\x1f \x01(\v2\x17.varve.consensus.AnswerR\x06answer\"\xbb\x01\n" +
+	"\x06answer\x18\x1f \x01(\v2\x17.varve.consensus.AnswerR\x06answer\"e\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +
-	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\x04R\aapplied\x12\x1b\n" +
-	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
-	"\n" +
-	"last_index\x18\x06 \x01(\x04R\tlastIndex\"\xbe\x03\n" +
+	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\x90\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1320,17 +1220,13 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\amembers\x18\a \x01(\v2\x18.varve.consensus.MembersR\amembers\x12G\n" +
 	"\n" +
 	"promotions\x18\b \x03(\v2'.varve.consensus.Answer.PromotionsEntryR\n" +
-	"promotions\x12\x12\n" +
-	"\x04lost\x18\t \x01(\bR\x04lost\x12\x15\n" +
+	"promotions\x12\x18\n" +
+	"\astopped\x18\t \x01(\bR\astopped\x12\x15\n" +
 	"\x06no_log\x18\n" +
-	" \x01(\bR\x05noLog\x122\n" +
-	"\achanges\x18\v \x01(\v2\x18.varve.consensus.ChangesR\achanges\x1a=\n" +
+	" \x01(\bR\x05noLog\x1a=\n" +
 	"\x0fPromotionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"?\n" +
-	"\aChanges\x12\x1a\n" +
-	"\bpromoted\x18\x01 \x03(\x06R\bpromoted\x12\x18\n" +
-	"\aremoved\x18\x02 \x03(\x06R\aremoved\"S\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"S\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +
@@ -1338,16 +1234,14 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xbc\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x9d\x01\n" +
 	"\aApplied\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x05 \x03(\x06R\blearners\x12\x1a\n" +
-	"\bdeparted\x18\x0f \x01(\x06R\bdeparted\x12\x1d\n" +
-	"\n" +
-	"changed_at\x18\x10 \x01(\x04R\tchangedAt\"\b\n" +
+	"\bdeparted\x18\x0f \x01(\x06R\bdeparted\"\b\n" +
 	"\x06Paired\"\n" +
 	"\n" +
 	"\bDisputed\"k\n" +
@@ -1399,41 +1293,39 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: varve.consensus.Batch
 	(*Message)(nil),        // 1: varve.consensus.Message
 	(*Probe)(nil),          // 2: varve.consensus.Probe
 	(*Answer)(nil),         // 3: varve.consensus.Answer
-	(*Changes)(nil),        // 4: varve.consensus.Changes
-	(*Members)(nil),        // 5: varve.consensus.Members
-	(*Entry)(nil),          // 6: varve.consensus.Entry
-	(*Applied)(nil),        // 7: varve.consensus.Applied
-	(*Paired)(nil),         // 8: varve.consensus.Paired
-	(*Disputed)(nil),       // 9: varve.consensus.Disputed
-	(*DigestQuery)(nil),    // 10: varve.consensus.DigestQuery
-	(*Digest)(nil),         // 11: varve.consensus.Digest
-	(*SnapshotHeader)(nil), // 12: varve.consensus.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 13: varve.consensus.SnapshotChunk
-	(*SegmentHeader)(nil),  // 14: varve.consensus.SegmentHeader
-	(*ReplicaState)(nil),   // 15: varve.consensus.ReplicaState
-	nil,                    // 16: varve.consensus.Answer.PromotionsEntry
+	(*Members)(nil),        // 4: varve.consensus.Members
+	(*Entry)(nil),          // 5: varve.consensus.Entry
+	(*Applied)(nil),        // 6: varve.consensus.Applied
+	(*Paired)(nil),         // 7: varve.consensus.Paired
+	(*Disputed)(nil),       // 8: varve.consensus.Disputed
+	(*DigestQuery)(nil),    // 9: varve.consensus.DigestQuery
+	(*Digest)(nil),         // 10: varve.consensus.Digest
+	(*SnapshotHeader)(nil), // 11: varve.consensus.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 12: varve.consensus.SnapshotChunk
+	(*SegmentHeader)(nil),  // 13: varve.consensus.SegmentHeader
+	(*ReplicaState)(nil),   // 14: varve.consensus.ReplicaState
+	nil,                    // 15: varve.consensus.Answer.PromotionsEntry
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: varve.consensus.Batch.messages:type_name -> varve.consensus.Message
-	6,  // 1: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
+	5,  // 1: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
 	2,  // 2: varve.consensus.Message.probe:type_name -> varve.consensus.Probe
 	3,  // 3: varve.consensus.Message.answer:type_name -> varve.consensus.Answer
-	5,  // 4: varve.consensus.Probe.members:type_name -> varve.consensus.Members
-	5,  // 5: varve.consensus.Answer.members:type_name -> varve.consensus.Members
-	16, // 6: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
-	4,  // 7: varve.consensus.Answer.changes:type_name -> varve.consensus.Changes
-	7,  // 8: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 4: varve.consensus.Probe.members:type_name -> varve.consensus.Members
+	4,  // 5: varve.consensus.Answer.members:type_name -> varve.consensus.Members
+	15, // 6: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
+	6,  // 7: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -1447,7 +1339,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

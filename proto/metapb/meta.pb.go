@@ -31,7 +31,9 @@ type Request struct {
 	// The query reads what never changes, so any replica that has it may answer.
 	AnyReplica bool `protobuf:"varint,3,opt,name=any_replica,json=anyReplica,proto3" json:"any_replica,omitempty"`
 	// The query wants this replica's own word, however stale, be it an error.
-	ThisReplica   bool `protobuf:"varint,4,opt,name=this_replica,json=thisReplica,proto3" json:"this_replica,omitempty"`
+	ThisReplica bool `protobuf:"varint,4,opt,name=this_replica,json=thisReplica,proto3" json:"this_replica,omitempty"`
+	// The command is new work from clients, which a leader with a long queue may refuse. Lease endings and upkeep are not.
+	Refusable     bool `protobuf:"varint,15,opt,name=refusable,proto3" json:"refusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *Request) GetAnyReplica() bool {
 func (x *Request) GetThisReplica() bool {
 	if x != nil {
 		return x.ThisReplica
+	}
+	return false
+}
+
+func (x *Request) GetRefusable() bool {
+	if x != nil {
+		return x.Refusable
 	}
 	return false
 }
@@ -210,93 +219,26 @@ func (x *MapQuery) GetSince() uint64 {
 	return 0
 }
 
-// Soundness is what is wrong with a node's replicas.
-type Soundness struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its log or tables are damaged, and it has not yet begun to have its replicas replaced.
-	Damaged bool `protobuf:"varint,1,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	// Its disk has failed.
-	Failed bool `protobuf:"varint,2,opt,name=failed,proto3" json:"failed,omitempty"`
-	// Groups whose replica there differs from another, with no majority for either.
-	Disputed      []uint64 `protobuf:"fixed64,3,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Soundness) Reset() {
-	*x = Soundness{}
-	mi := &file_metapb_meta_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Soundness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Soundness) ProtoMessage() {}
-
-func (x *Soundness) ProtoReflect() protoreflect.Message {
-	mi := &file_metapb_meta_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Soundness.ProtoReflect.Descriptor instead.
-func (*Soundness) Descriptor() ([]byte, []int) {
-	return file_metapb_meta_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Soundness) GetDamaged() bool {
-	if x != nil {
-		return x.Damaged
-	}
-	return false
-}
-
-func (x *Soundness) GetFailed() bool {
-	if x != nil {
-		return x.Failed
-	}
-	return false
-}
-
-func (x *Soundness) GetDisputed() []uint64 {
-	if x != nil {
-		return x.Disputed
-	}
-	return nil
-}
-
 var File_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"\x11metapb/meta.proto\x12\n" +
-	"varve.meta\"w\n" +
+	"varve.meta\"\x95\x01\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1f\n" +
 	"\vany_replica\x18\x03 \x01(\bR\n" +
 	"anyReplica\x12!\n" +
-	"\fthis_replica\x18\x04 \x01(\bR\vthisReplica\"i\n" +
+	"\fthis_replica\x18\x04 \x01(\bR\vthisReplica\x12\x1c\n" +
+	"\trefusable\x18\x0f \x01(\bR\trefusable\"i\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x06R\x06leader\x12\x16\n" +
 	"\x06absent\x18\x04 \x01(\bR\x06absent\" \n" +
 	"\bMapQuery\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x04R\x05since\"Y\n" +
-	"\tSoundness\x12\x18\n" +
-	"\adamaged\x18\x01 \x01(\bR\adamaged\x12\x16\n" +
-	"\x06failed\x18\x02 \x01(\bR\x06failed\x12\x1a\n" +
-	"\bdisputed\x18\x03 \x03(\x06R\bdisputedB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
+	"\x05since\x18\x01 \x01(\x04R\x05sinceB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
 
 var (
 	file_metapb_meta_proto_rawDescOnce sync.Once
@@ -310,12 +252,11 @@ func file_metapb_meta_proto_rawDescGZIP() []byte {
 	return file_metapb_meta_proto_rawDescData
 }
 
-var file_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_metapb_meta_proto_goTypes = []any{
-	(*Request)(nil),   // 0: varve.meta.Request
-	(*Reply)(nil),     // 1: varve.meta.Reply
-	(*MapQuery)(nil),  // 2: varve.meta.MapQuery
-	(*Soundness)(nil), // 3: varve.meta.Soundness
+	(*Request)(nil),  // 0: varve.meta.Request
+	(*Reply)(nil),    // 1: varve.meta.Reply
+	(*MapQuery)(nil), // 2: varve.meta.MapQuery
 }
 var file_metapb_meta_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -336,7 +277,7 @@ func file_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metapb_meta_proto_rawDesc), len(file_metapb_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -168,6 +168,9 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set for a client's request, whose outcome the log keeps.
 	Request *varvepb.RequestId `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// Leases ride with any command, so that they need no entries of their own. These apply after it, whatever its result.
+	AlsoReserve *Reserve    `protobuf:"bytes,40,opt,name=also_reserve,json=alsoReserve,proto3" json:"also_reserve,omitempty"`
+	AlsoEnd     []*EndLease `protobuf:"bytes,41,rep,name=also_end,json=alsoEnd,proto3" json:"also_end,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Commit
@@ -177,18 +180,20 @@ type Command struct {
 	//	*Command_Configure
 	//	*Command_CommitTransaction
 	//	*Command_Begin
+	//	*Command_Abort
 	//	*Command_Reserve
 	//	*Command_EndLease
 	//	*Command_TellStores
 	//	*Command_Seal
 	//	*Command_Renew
-	//	*Command_Abort
 	//	*Command_Advance
 	//	*Command_Swap
 	//	*Command_Repair
 	//	*Command_Report
 	//	*Command_Mended
 	//	*Command_Checked
+	//	*Command_Raised
+	//	*Command_Batch
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -227,6 +232,20 @@ func (*Command) Descriptor() ([]byte, []int) {
 func (x *Command) GetRequest() *varvepb.RequestId {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *Command) GetAlsoReserve() *Reserve {
+	if x != nil {
+		return x.AlsoReserve
+	}
+	return nil
+}
+
+func (x *Command) GetAlsoEnd() []*EndLease {
+	if x != nil {
+		return x.AlsoEnd
 	}
 	return nil
 }
@@ -301,6 +320,15 @@ func (x *Command) GetBegin() *Begin {
 	return nil
 }
 
+func (x *Command) GetAbort() *Abort {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Abort); ok {
+			return x.Abort
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReserve() *Reserve {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Reserve); ok {
@@ -341,15 +369,6 @@ func (x *Command) GetRenew() *Renew {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Renew); ok {
 			return x.Renew
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetAbort() *Abort {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Abort); ok {
-			return x.Abort
 		}
 	}
 	return nil
@@ -409,6 +428,24 @@ func (x *Command) GetChecked() *Checked {
 	return nil
 }
 
+func (x *Command) GetRaised() *Raised {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Raised); ok {
+			return x.Raised
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBatch() *Batch {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -438,8 +475,12 @@ type Command_CommitTransaction struct {
 }
 
 type Command_Begin struct {
-	// This may come with a request ID or without.
+	// These may come with a request ID or without.
 	Begin *Begin `protobuf:"bytes,12,opt,name=begin,proto3,oneof"`
+}
+
+type Command_Abort struct {
+	Abort *Abort `protobuf:"bytes,14,opt,name=abort,proto3,oneof"`
 }
 
 type Command_Reserve struct {
@@ -461,10 +502,6 @@ type Command_Seal struct {
 
 type Command_Renew struct {
 	Renew *Renew `protobuf:"bytes,13,opt,name=renew,proto3,oneof"`
-}
-
-type Command_Abort struct {
-	Abort *Abort `protobuf:"bytes,14,opt,name=abort,proto3,oneof"`
 }
 
 type Command_Advance struct {
@@ -491,6 +528,15 @@ type Command_Checked struct {
 	Checked *Checked `protobuf:"bytes,20,opt,name=checked,proto3,oneof"`
 }
 
+type Command_Raised struct {
+	Raised *Raised `protobuf:"bytes,30,opt,name=raised,proto3,oneof"`
+}
+
+type Command_Batch struct {
+	// Each of its commands has an ID of its own.
+	Batch *Batch `protobuf:"bytes,31,opt,name=batch,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Op() {}
 
 func (*Command_Settle) isCommand_Op() {}
@@ -505,6 +551,8 @@ func (*Command_CommitTransaction) isCommand_Op() {}
 
 func (*Command_Begin) isCommand_Op() {}
 
+func (*Command_Abort) isCommand_Op() {}
+
 func (*Command_Reserve) isCommand_Op() {}
 
 func (*Command_EndLease) isCommand_Op() {}
@@ -514,8 +562,6 @@ func (*Command_TellStores) isCommand_Op() {}
 func (*Command_Seal) isCommand_Op() {}
 
 func (*Command_Renew) isCommand_Op() {}
-
-func (*Command_Abort) isCommand_Op() {}
 
 func (*Command_Advance) isCommand_Op() {}
 
@@ -528,6 +574,10 @@ func (*Command_Report) isCommand_Op() {}
 func (*Command_Mended) isCommand_Op() {}
 
 func (*Command_Checked) isCommand_Op() {}
+
+func (*Command_Raised) isCommand_Op() {}
+
+func (*Command_Batch) isCommand_Op() {}
 
 // Commit makes a version, or with a transaction only writes to it.
 type Commit struct {
@@ -609,22 +659,89 @@ func (x *Commit) GetTransaction() string {
 	return ""
 }
 
+// Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
+type Batch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bytes of all the commits. If the gate turns any away, none enters, and the commits that need them are told to send their bytes.
+	Packs      []*blockpb.Pack `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
+	Protection string          `protobuf:"bytes,2,opt,name=protection,proto3" json:"protection,omitempty"`
+	// Each is a Commit with a request ID.
+	Commands      []*Command `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_namespacepb_commands_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Batch) GetPacks() []*blockpb.Pack {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *Batch) GetProtection() string {
+	if x != nil {
+		return x.Protection
+	}
+	return ""
+}
+
+func (x *Batch) GetCommands() []*Command {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 type Begin struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   Transaction_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=varve.namespace.Transaction_Kind" json:"kind,omitempty"`
 	LifeMs uint64                 `protobuf:"varint,2,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
-	// The base of a read-only transaction.
+	// The base of a read-only transaction, or of a branch.
 	Ref    string `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
 	Author string `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
 	// Random. The first that a namespace sees is kept.
-	Salt          uint64 `protobuf:"varint,5,opt,name=salt,proto3" json:"salt,omitempty"`
+	Salt   uint64  `protobuf:"varint,5,opt,name=salt,proto3" json:"salt,omitempty"`
+	Upload *Upload `protobuf:"bytes,15,opt,name=upload,proto3" json:"upload,omitempty"`
+	// Staging room to set aside for it.
+	ReserveBytes  uint64 `protobuf:"varint,16,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	Branch        string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_namespacepb_commands_proto_msgTypes[3]
+	mi := &file_namespacepb_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +753,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[3]
+	mi := &file_namespacepb_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +766,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{3}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Begin) GetKind() Transaction_Kind {
@@ -687,17 +804,39 @@ func (x *Begin) GetSalt() uint64 {
 	return 0
 }
 
+func (x *Begin) GetUpload() *Upload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *Begin) GetReserveBytes() uint64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
+func (x *Begin) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
 type CommitTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Options       *varvepb.CommitOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	OnConflict    string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitTransaction) Reset() {
 	*x = CommitTransaction{}
-	mi := &file_namespacepb_commands_proto_msgTypes[4]
+	mi := &file_namespacepb_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +848,7 @@ func (x *CommitTransaction) String() string {
 func (*CommitTransaction) ProtoMessage() {}
 
 func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[4]
+	mi := &file_namespacepb_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +861,7 @@ func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransaction.ProtoReflect.Descriptor instead.
 func (*CommitTransaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitTransaction) GetTransaction() string {
@@ -739,6 +878,13 @@ func (x *CommitTransaction) GetOptions() *varvepb.CommitOptions {
 	return nil
 }
 
+func (x *CommitTransaction) GetOnConflict() string {
+	if x != nil {
+		return x.OnConflict
+	}
+	return ""
+}
+
 type Renew struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -748,7 +894,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_namespacepb_commands_proto_msgTypes[5]
+	mi := &file_namespacepb_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +906,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[5]
+	mi := &file_namespacepb_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +919,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Renew) GetTransaction() string {
@@ -792,7 +938,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +950,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +963,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Abort) GetTransaction() string {
@@ -827,7 +973,7 @@ func (x *Abort) GetTransaction() string {
 	return ""
 }
 
-// Advance does a bounded share of the work that is due: jobs, the landing, expiry and chores.
+// Advance does a bounded share of the work that is due: jobs, the staged commit, expiry and cleanups.
 type Advance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -836,7 +982,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_namespacepb_commands_proto_msgTypes[7]
+	mi := &file_namespacepb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +994,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[7]
+	mi := &file_namespacepb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1007,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 // Swap moves blocks to new packs, which pass the gate (rule 6). A block moves only if it still lies
@@ -877,7 +1023,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_namespacepb_commands_proto_msgTypes[8]
+	mi := &file_namespacepb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1035,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[8]
+	mi := &file_namespacepb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1048,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Swap) GetPacks() []*blockpb.Pack {
@@ -919,18 +1065,18 @@ func (x *Swap) GetFrom() []*blockpb.PackId {
 	return nil
 }
 
-// Repair puts new shards in the places of old ones (rule 6). Each graft passes the gate, or fails, by itself.
+// Repair puts new shards in the places of old ones (rule 6). Each replacement passes the gate, or fails, by itself.
 type Repair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000.
-	Grafts        []*Graft `protobuf:"bytes,1,rep,name=grafts,proto3" json:"grafts,omitempty"`
+	Replacements  []*Replacement `protobuf:"bytes,1,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_namespacepb_commands_proto_msgTypes[9]
+	mi := &file_namespacepb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1088,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[9]
+	mi := &file_namespacepb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,42 +1101,42 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Repair) GetGrafts() []*Graft {
+func (x *Repair) GetReplacements() []*Replacement {
 	if x != nil {
-		return x.Grafts
+		return x.Replacements
 	}
 	return nil
 }
 
-// Graft replaces some of one pack's shards, if the pack still has them all.
-type Graft struct {
+// Replacement replaces some of one pack's shards, if the pack still has them all.
+type Replacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pack  *blockpb.PackId        `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
 	Old   []*blockpb.Shard       `protobuf:"bytes,2,rep,name=old,proto3" json:"old,omitempty"`
-	// One for each of those. They share a `graft` ID, which is used for nothing else. Their bytes count against its lease.
+	// One for each of those. They share a `replacement` ID, which is used for nothing else. Their bytes count against its lease.
 	New           []*blockpb.Shard `protobuf:"bytes,3,rep,name=new,proto3" json:"new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Graft) Reset() {
-	*x = Graft{}
-	mi := &file_namespacepb_commands_proto_msgTypes[10]
+func (x *Replacement) Reset() {
+	*x = Replacement{}
+	mi := &file_namespacepb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Graft) String() string {
+func (x *Replacement) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Graft) ProtoMessage() {}
+func (*Replacement) ProtoMessage() {}
 
-func (x *Graft) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[10]
+func (x *Replacement) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,26 +1147,26 @@ func (x *Graft) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Graft.ProtoReflect.Descriptor instead.
-func (*Graft) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{10}
+// Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
+func (*Replacement) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Graft) GetPack() *blockpb.PackId {
+func (x *Replacement) GetPack() *blockpb.PackId {
 	if x != nil {
 		return x.Pack
 	}
 	return nil
 }
 
-func (x *Graft) GetOld() []*blockpb.Shard {
+func (x *Replacement) GetOld() []*blockpb.Shard {
 	if x != nil {
 		return x.Old
 	}
 	return nil
 }
 
-func (x *Graft) GetNew() []*blockpb.Shard {
+func (x *Replacement) GetNew() []*blockpb.Shard {
 	if x != nil {
 		return x.New
 	}
@@ -1038,7 +1184,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_namespacepb_commands_proto_msgTypes[11]
+	mi := &file_namespacepb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1196,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[11]
+	mi := &file_namespacepb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1209,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Report) GetNames() []byte {
@@ -1073,7 +1219,7 @@ func (x *Report) GetNames() []byte {
 	return nil
 }
 
-// Mended says that an inspection of all packs, every page of it with this trouble index, found nothing to do or to wait for.
+// Mended says that an inspection with this trouble index found nothing to do or to wait for.
 type Mended struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TroubleIndex  uint64                 `protobuf:"varint,1,opt,name=trouble_index,json=troubleIndex,proto3" json:"trouble_index,omitempty"`
@@ -1083,7 +1229,7 @@ type Mended struct {
 
 func (x *Mended) Reset() {
 	*x = Mended{}
-	mi := &file_namespacepb_commands_proto_msgTypes[12]
+	mi := &file_namespacepb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1241,7 @@ func (x *Mended) String() string {
 func (*Mended) ProtoMessage() {}
 
 func (x *Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[12]
+	mi := &file_namespacepb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1254,7 @@ func (x *Mended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mended.ProtoReflect.Descriptor instead.
 func (*Mended) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mended) GetTroubleIndex() uint64 {
@@ -1118,18 +1264,63 @@ func (x *Mended) GetTroubleIndex() uint64 {
 	return 0
 }
 
+// Raised says that a pass over all packs, which began with this raised index, has left no block weaker than the settings ask.
+type Raised struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaisedIndex   uint64                 `protobuf:"varint,1,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Raised) Reset() {
+	*x = Raised{}
+	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Raised) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Raised) ProtoMessage() {}
+
+func (x *Raised) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Raised.ProtoReflect.Descriptor instead.
+func (*Raised) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Raised) GetRaisedIndex() uint64 {
+	if x != nil {
+		return x.RaisedIndex
+	}
+	return 0
+}
+
 // Checked says that every shard that the rows name on some stores was found, or has been reported.
 type Checked struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each as the first page of the roll had it, with `final` set.
-	Stores        []*Roster `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Each as the first page of the check had it, with `final` set.
+	Stores        []*Inventory `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_namespacepb_commands_proto_msgTypes[13]
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1332,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[13]
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,10 +1345,10 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Checked) GetStores() []*Roster {
+func (x *Checked) GetStores() []*Inventory {
 	if x != nil {
 		return x.Stores
 	}
@@ -1168,14 +1359,21 @@ type Change struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *varvepb.Change        `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// The content of a put.
-	Blocks        []*blockpb.Block `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Blocks []*blockpb.Block `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The log sets this itself, for a change that a spill keeps: what follows the lease in the key of its row.
+	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Set by the S3 door, whose paths may also be folder markers.
+	Object *Object `protobuf:"bytes,13,opt,name=object,proto3" json:"object,omitempty"`
+	Reuse  Reuse   `protobuf:"varint,14,opt,name=reuse,proto3,enum=varve.namespace.Reuse" json:"reuse,omitempty"`
+	// A condition in a transaction, whose own writes have no version: the path has a file with this etag.
+	IfEtag        string `protobuf:"bytes,15,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1385,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1398,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetChange() *varvepb.Change {
@@ -1217,6 +1415,34 @@ func (x *Change) GetBlocks() []*blockpb.Block {
 	return nil
 }
 
+func (x *Change) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Change) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Change) GetReuse() Reuse {
+	if x != nil {
+		return x.Reuse
+	}
+	return Reuse_REUSE_HINT
+}
+
+func (x *Change) GetIfEtag() string {
+	if x != nil {
+		return x.IfEtag
+	}
+	return ""
+}
+
 type Settle struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1225,7 +1451,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1463,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1476,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 type CreateSnapshot struct {
@@ -1263,7 +1489,7 @@ type CreateSnapshot struct {
 
 func (x *CreateSnapshot) Reset() {
 	*x = CreateSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1501,7 @@ func (x *CreateSnapshot) String() string {
 func (*CreateSnapshot) ProtoMessage() {}
 
 func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1514,7 @@ func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshot.ProtoReflect.Descriptor instead.
 func (*CreateSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateSnapshot) GetName() string {
@@ -1314,7 +1540,7 @@ type DeleteSnapshot struct {
 
 func (x *DeleteSnapshot) Reset() {
 	*x = DeleteSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1552,7 @@ func (x *DeleteSnapshot) String() string {
 func (*DeleteSnapshot) ProtoMessage() {}
 
 func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1565,7 @@ func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshot.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteSnapshot) GetName() string {
@@ -1359,14 +1585,19 @@ type Reserve struct {
 	NeedBytes  uint64 `protobuf:"varint,3,opt,name=need_bytes,json=needBytes,proto3" json:"need_bytes,omitempty"`
 	SpareBytes uint64 `protobuf:"varint,4,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
 	// When it opens one: the lease is for repair or upkeep.
-	Upkeep        bool `protobuf:"varint,5,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
+	Upkeep bool `protobuf:"varint,5,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
+	// When it opens one: the lease is one upload's own, which goes into this transaction if one is named.
+	Own         bool   `protobuf:"varint,6,opt,name=own,proto3" json:"own,omitempty"`
+	Transaction string `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The budget is to fall to `need_bytes`.
+	Shrink        bool `protobuf:"varint,8,opt,name=shrink,proto3" json:"shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1609,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1622,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reserve) GetLease() uint64 {
@@ -1429,6 +1660,27 @@ func (x *Reserve) GetUpkeep() bool {
 	return false
 }
 
+func (x *Reserve) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
+}
+
+func (x *Reserve) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
+}
+
+func (x *Reserve) GetShrink() bool {
+	if x != nil {
+		return x.Shrink
+	}
+	return false
+}
+
 type EndLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1440,7 +1692,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1704,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1717,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EndLease) GetLease() uint64 {
@@ -1494,7 +1746,7 @@ type TellStores struct {
 
 func (x *TellStores) Reset() {
 	*x = TellStores{}
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1758,7 @@ func (x *TellStores) String() string {
 func (*TellStores) ProtoMessage() {}
 
 func (x *TellStores) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1771,7 @@ func (x *TellStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellStores.ProtoReflect.Descriptor instead.
 func (*TellStores) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TellStores) GetSince() uint64 {
@@ -1545,13 +1797,14 @@ func (x *TellStores) GetStores() []*Store {
 
 type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	IfEmpty       bool                   `protobuf:"varint,1,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1816,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1829,14 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Seal) GetIfEmpty() bool {
+	if x != nil {
+		return x.IfEmpty
+	}
+	return false
 }
 
 type Result struct {
@@ -1589,19 +1849,25 @@ type Result struct {
 	TooLarge bool `protobuf:"varint,6,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
 	// For Advance: collection had more to do than one piece.
 	More bool `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
+	// For the command's `also_reserve`.
+	Reserved *Result `protobuf:"bytes,40,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	// For Reserve and Renew.
 	Lease *Lease `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	// For Reserve: how much of the cap on staged bytes is left.
+	FreeBytes uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// For Reserve and Seal.
 	Header *Header `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
-	// For Repair: why each graft was not made, or "" if it was.
-	RefusedGrafts []string `protobuf:"bytes,8,rep,name=refused_grafts,json=refusedGrafts,proto3" json:"refused_grafts,omitempty"`
+	// For Repair: why each replacement was not made, or "" if it was.
+	RefusedReplacements []string `protobuf:"bytes,8,rep,name=refused_replacements,json=refusedReplacements,proto3" json:"refused_replacements,omitempty"`
+	// For Batch: one for each command that was tried. The rest did not fit in the entry's work.
+	Results       []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1879,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1892,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -1664,11 +1930,25 @@ func (x *Result) GetMore() bool {
 	return false
 }
 
+func (x *Result) GetReserved() *Result {
+	if x != nil {
+		return x.Reserved
+	}
+	return nil
+}
+
 func (x *Result) GetLease() *Lease {
 	if x != nil {
 		return x.Lease
 	}
 	return nil
+}
+
+func (x *Result) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
 }
 
 func (x *Result) GetHeader() *Header {
@@ -1678,9 +1958,16 @@ func (x *Result) GetHeader() *Header {
 	return nil
 }
 
-func (x *Result) GetRefusedGrafts() []string {
+func (x *Result) GetRefusedReplacements() []string {
 	if x != nil {
-		return x.RefusedGrafts
+		return x.RefusedReplacements
+	}
+	return nil
+}
+
+func (x *Result) GetResults() []*Result {
+	if x != nil {
+		return x.Results
 	}
 	return nil
 }
@@ -1697,7 +1984,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1996,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +2009,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Refusal) GetPack() uint32 {
@@ -1757,8 +2044,11 @@ type Query struct {
 	//	*Query_Judge
 	//	*Query_Survey
 	//	*Query_Inspect
-	//	*Query_Roll
+	//	*Query_TakeInventory
 	//	*Query_ListLost
+	//	*Query_ListObjects
+	//	*Query_ListParts
+	//	*Query_ListUploads
 	Op            isQuery_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1766,7 +2056,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +2068,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +2081,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Query) GetRef() string {
@@ -1916,10 +2206,10 @@ func (x *Query) GetInspect() *Inspect {
 	return nil
 }
 
-func (x *Query) GetRoll() *Roll {
+func (x *Query) GetTakeInventory() *TakeInventory {
 	if x != nil {
-		if x, ok := x.Op.(*Query_Roll); ok {
-			return x.Roll
+		if x, ok := x.Op.(*Query_TakeInventory); ok {
+			return x.TakeInventory
 		}
 	}
 	return nil
@@ -1929,6 +2219,33 @@ func (x *Query) GetListLost() *varvepb.ListLostRequest {
 	if x != nil {
 		if x, ok := x.Op.(*Query_ListLost); ok {
 			return x.ListLost
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetListObjects() *ListObjects {
+	if x != nil {
+		if x, ok := x.Op.(*Query_ListObjects); ok {
+			return x.ListObjects
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetListParts() *ListParts {
+	if x != nil {
+		if x, ok := x.Op.(*Query_ListParts); ok {
+			return x.ListParts
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetListUploads() *ListUploads {
+	if x != nil {
+		if x, ok := x.Op.(*Query_ListUploads); ok {
+			return x.ListUploads
 		}
 	}
 	return nil
@@ -1986,12 +2303,24 @@ type Query_Inspect struct {
 	Inspect *Inspect `protobuf:"bytes,13,opt,name=inspect,proto3,oneof"`
 }
 
-type Query_Roll struct {
-	Roll *Roll `protobuf:"bytes,14,opt,name=roll,proto3,oneof"`
+type Query_TakeInventory struct {
+	TakeInventory *TakeInventory `protobuf:"bytes,14,opt,name=take_inventory,json=takeInventory,proto3,oneof"`
 }
 
 type Query_ListLost struct {
 	ListLost *varvepb.ListLostRequest `protobuf:"bytes,15,opt,name=list_lost,json=listLost,proto3,oneof"`
+}
+
+type Query_ListObjects struct {
+	ListObjects *ListObjects `protobuf:"bytes,30,opt,name=list_objects,json=listObjects,proto3,oneof"`
+}
+
+type Query_ListParts struct {
+	ListParts *ListParts `protobuf:"bytes,31,opt,name=list_parts,json=listParts,proto3,oneof"`
+}
+
+type Query_ListUploads struct {
+	ListUploads *ListUploads `protobuf:"bytes,32,opt,name=list_uploads,json=listUploads,proto3,oneof"`
 }
 
 func (*Query_Locate) isQuery_Op() {}
@@ -2018,9 +2347,15 @@ func (*Query_Survey) isQuery_Op() {}
 
 func (*Query_Inspect) isQuery_Op() {}
 
-func (*Query_Roll) isQuery_Op() {}
+func (*Query_TakeInventory) isQuery_Op() {}
 
 func (*Query_ListLost) isQuery_Op() {}
+
+func (*Query_ListObjects) isQuery_Op() {}
+
+func (*Query_ListParts) isQuery_Op() {}
+
+func (*Query_ListUploads) isQuery_Op() {}
 
 // Locate finds a file, and the places of the blocks that cover a range of it, or of the first of them.
 type Locate struct {
@@ -2032,13 +2367,14 @@ type Locate struct {
 	FromEnd bool `protobuf:"varint,4,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
 	// If set, the file must have this etag.
 	Etag          string `protobuf:"bytes,5,opt,name=etag,proto3" json:"etag,omitempty"`
+	Detail        Detail `protobuf:"varint,15,opt,name=detail,proto3,enum=varve.namespace.Detail" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2386,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2399,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Locate) GetPath() string {
@@ -2101,6 +2437,13 @@ func (x *Locate) GetEtag() string {
 	return ""
 }
 
+func (x *Locate) GetDetail() Detail {
+	if x != nil {
+		return x.Detail
+	}
+	return Detail_DETAIL_FILE
+}
+
 type List struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -2108,13 +2451,14 @@ type List struct {
 	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	Blocks        bool                   `protobuf:"varint,5,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Metadata      bool                   `protobuf:"varint,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2470,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2483,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *List) GetPrefix() string {
@@ -2177,6 +2521,13 @@ func (x *List) GetBlocks() bool {
 	return false
 }
 
+func (x *List) GetMetadata() bool {
+	if x != nil {
+		return x.Metadata
+	}
+	return false
+}
+
 type Log struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -2188,7 +2539,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2551,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2564,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Log) GetPath() string {
@@ -2249,7 +2600,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2612,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2625,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -2315,7 +2666,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2678,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2691,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Find) GetProtection() string {
@@ -2359,13 +2710,14 @@ func (x *Find) GetBlocks() []*blockpb.Block {
 
 type ListTransactions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Branches      bool                   `protobuf:"varint,1,opt,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2729,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2742,14 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListTransactions) GetBranches() bool {
+	if x != nil {
+		return x.Branches
+	}
+	return false
 }
 
 // Judge asks whether shards may be erased (rule 5). Any replica may answer, however stale.
@@ -2404,7 +2763,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2775,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2788,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -2452,13 +2811,15 @@ type Survey struct {
 	Recodable *Recodable `protobuf:"bytes,4,opt,name=recodable,proto3" json:"recodable,omitempty"`
 	// Pass over copies that wait to be re-coded, since that sheds their dead bytes too.
 	SpareRecodable bool `protobuf:"varint,5,opt,name=spare_recodable,json=spareRecodable,proto3" json:"spare_recodable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Finds instead, from here on, the blocks that are weaker than the settings ask.
+	Weak          *PackOffset `protobuf:"bytes,10,opt,name=weak,proto3" json:"weak,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2831,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2844,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -2521,6 +2882,136 @@ func (x *Survey) GetSpareRecodable() bool {
 	return false
 }
 
+func (x *Survey) GetWeak() *PackOffset {
+	if x != nil {
+		return x.Weak
+	}
+	return nil
+}
+
+type PackOffset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pack          *blockpb.PackId        `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackOffset) Reset() {
+	*x = PackOffset{}
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackOffset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackOffset) ProtoMessage() {}
+
+func (x *PackOffset) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
+func (*PackOffset) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PackOffset) GetPack() *blockpb.PackId {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *PackOffset) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// Weak goes with the places that a Survey of weak blocks has found.
+type Weak struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each place, what it should be.
+	Schemes []*varvepb.Scheme `protobuf:"bytes,1,rep,name=schemes,proto3" json:"schemes,omitempty"`
+	// Where to go on. Absent at the end.
+	Next          *PackOffset       `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	RaisedIndex   uint64            `protobuf:"varint,3,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
+	Settings      *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Weak) Reset() {
+	*x = Weak{}
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Weak) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Weak) ProtoMessage() {}
+
+func (x *Weak) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Weak.ProtoReflect.Descriptor instead.
+func (*Weak) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Weak) GetSchemes() []*varvepb.Scheme {
+	if x != nil {
+		return x.Schemes
+	}
+	return nil
+}
+
+func (x *Weak) GetNext() *PackOffset {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Weak) GetRaisedIndex() uint64 {
+	if x != nil {
+		return x.RaisedIndex
+	}
+	return 0
+}
+
+func (x *Weak) GetSettings() *varvepb.Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // Recodable is a span of logged time in which packs entered.
 type Recodable struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2530,14 +3021,17 @@ type Recodable struct {
 	FromPack   *blockpb.PackId `protobuf:"bytes,3,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
 	FromOffset uint32          `protobuf:"varint,4,opt,name=from_offset,json=fromOffset,proto3" json:"from_offset,omitempty"`
 	// A small stripe to be filled up. If anything is found, its live blocks come first.
-	Runt          *blockpb.PackId `protobuf:"bytes,5,opt,name=runt,proto3" json:"runt,omitempty"`
+	Runt *blockpb.PackId `protobuf:"bytes,5,opt,name=runt,proto3" json:"runt,omitempty"`
+	// If anything is found, about this many bytes more follow, of packs that entered before that later time.
+	FillBytes     uint64 `protobuf:"varint,6,opt,name=fill_bytes,json=fillBytes,proto3" json:"fill_bytes,omitempty"`
+	FillBeforeMs  uint64 `protobuf:"varint,7,opt,name=fill_before_ms,json=fillBeforeMs,proto3" json:"fill_before_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +3043,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +3056,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -2600,6 +3094,20 @@ func (x *Recodable) GetRunt() *blockpb.PackId {
 	return nil
 }
 
+func (x *Recodable) GetFillBytes() uint64 {
+	if x != nil {
+		return x.FillBytes
+	}
+	return 0
+}
+
+func (x *Recodable) GetFillBeforeMs() uint64 {
+	if x != nil {
+		return x.FillBeforeMs
+	}
+	return 0
+}
+
 // Recodables goes with the places that a Survey of recodable packs has found.
 type Recodables struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2614,7 +3122,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +3134,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +3147,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -2680,7 +3188,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +3200,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +3213,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -2748,7 +3256,7 @@ type Inspection struct {
 	Needs []*Need                `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty"`
 	// Where to go on. Empty at the end.
 	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	// All the page's needs, returned or not, by rank.
+	// On the first page: all the namespace's needs, by rank. What is owed to new nodes may be counted too high.
 	Counts map[uint32]uint64 `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Packs for which nothing is to be done until a node returns or is written off.
 	Waiting       uint64 `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
@@ -2759,7 +3267,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +3279,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +3292,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -2843,7 +3351,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3363,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3376,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -2913,31 +3421,33 @@ func (x *Need) GetLive() []bool {
 	return nil
 }
 
-// Roll lists the shards that the rows name on stores that are up, a part of the table at a time.
-type Roll struct {
+// TakeInventory lists the shards that the rows name on stores that are up, a part of the table at a time.
+type TakeInventory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	// On every such store, and not only on those that have crashed and are still unchecked.
-	All           bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	// The crash index at which each store has answered a whole check. It is left out until its check can be final.
+	Checked       map[uint32]uint64 `protobuf:"bytes,3,rep,name=checked,proto3" json:"checked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Roll) Reset() {
-	*x = Roll{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+func (x *TakeInventory) Reset() {
+	*x = TakeInventory{}
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Roll) String() string {
+func (x *TakeInventory) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Roll) ProtoMessage() {}
+func (*TakeInventory) ProtoMessage() {}
 
-func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+func (x *TakeInventory) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,30 +3458,37 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
-func (*Roll) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+// Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
+func (*TakeInventory) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
-func (x *Roll) GetFrom() []byte {
+func (x *TakeInventory) GetFrom() []byte {
 	if x != nil {
 		return x.From
 	}
 	return nil
 }
 
-func (x *Roll) GetAll() bool {
+func (x *TakeInventory) GetAll() bool {
 	if x != nil {
 		return x.All
 	}
 	return false
 }
 
-type Roster struct {
+func (x *TakeInventory) GetChecked() map[uint32]uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
+type Inventory struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Incarnation uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// End to end, as block.ShardName encodes them. At most 4,096.
+	// End to end, as block.ShardName encodes them.
 	Names      []byte `protobuf:"bytes,3,opt,name=names,proto3" json:"names,omitempty"`
 	CrashIndex uint64 `protobuf:"varint,4,opt,name=crash_index,json=crashIndex,proto3" json:"crash_index,omitempty"`
 	// Every lease from before the crash has ended, so no receipt from before it can still enter.
@@ -2980,21 +3497,21 @@ type Roster struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Roster) Reset() {
-	*x = Roster{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+func (x *Inventory) Reset() {
+	*x = Inventory{}
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Roster) String() string {
+func (x *Inventory) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Roster) ProtoMessage() {}
+func (*Inventory) ProtoMessage() {}
 
-func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+func (x *Inventory) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,70 +3522,70 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
-func (*Roster) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
+func (*Inventory) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
-func (x *Roster) GetNode() uint32 {
+func (x *Inventory) GetNode() uint32 {
 	if x != nil {
 		return x.Node
 	}
 	return 0
 }
 
-func (x *Roster) GetIncarnation() uint32 {
+func (x *Inventory) GetIncarnation() uint32 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Roster) GetNames() []byte {
+func (x *Inventory) GetNames() []byte {
 	if x != nil {
 		return x.Names
 	}
 	return nil
 }
 
-func (x *Roster) GetCrashIndex() uint64 {
+func (x *Inventory) GetCrashIndex() uint64 {
 	if x != nil {
 		return x.CrashIndex
 	}
 	return 0
 }
 
-func (x *Roster) GetFinal() bool {
+func (x *Inventory) GetFinal() bool {
 	if x != nil {
 		return x.Final
 	}
 	return false
 }
 
-type Rosters struct {
+type Inventories struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each store that is asked about, even if this page names none of its shards.
-	Stores        []*Roster `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	Next          []byte    `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Stores        []*Inventory `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	Next          []byte       `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Rosters) Reset() {
-	*x = Rosters{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+func (x *Inventories) Reset() {
+	*x = Inventories{}
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Rosters) String() string {
+func (x *Inventories) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Rosters) ProtoMessage() {}
+func (*Inventories) ProtoMessage() {}
 
-func (x *Rosters) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+func (x *Inventories) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,19 +3596,19 @@ func (x *Rosters) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Rosters.ProtoReflect.Descriptor instead.
-func (*Rosters) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+// Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
+func (*Inventories) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
-func (x *Rosters) GetStores() []*Roster {
+func (x *Inventories) GetStores() []*Inventory {
 	if x != nil {
 		return x.Stores
 	}
 	return nil
 }
 
-func (x *Rosters) GetNext() []byte {
+func (x *Inventories) GetNext() []byte {
 	if x != nil {
 		return x.Next
 	}
@@ -3106,7 +3623,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3635,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3648,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 type ListSnapshots struct {
@@ -3143,7 +3660,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3672,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3685,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -3178,12 +3695,11 @@ func (x *ListSnapshots) GetFrom() string {
 	return ""
 }
 
-// Census counts the packs that have lost shards, a part of the table at a time.
+// Census counts the packs that have lost shards.
 type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every node that is down or has had an earlier incarnation, or is to be taken as down.
 	Stores []*Store `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	From   []byte   `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// Also count the packs that have a shard on this node.
 	Holder uint32 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Also count the packs that depend on stores which have crashed. `stores` then has all that ever did.
@@ -3194,7 +3710,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3722,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,19 +3735,12 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Census) GetStores() []*Store {
 	if x != nil {
 		return x.Stores
-	}
-	return nil
-}
-
-func (x *Census) GetFrom() []byte {
-	if x != nil {
-		return x.From
 	}
 	return nil
 }
@@ -3267,18 +3776,24 @@ type Answer struct {
 	// The live blocks of the packs that a Survey found, each pack's together and in order.
 	Places []*blockpb.Place `protobuf:"bytes,12,rep,name=places,proto3" json:"places,omitempty"`
 	// The transaction that the query names is due for renewal, whatever the answer.
-	Renew         bool                      `protobuf:"varint,13,opt,name=renew,proto3" json:"renew,omitempty"`
-	Inspection    *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
-	Rosters       *Rosters                  `protobuf:"bytes,15,opt,name=rosters,proto3" json:"rosters,omitempty"`
-	Lost          *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
-	Recodables    *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
+	Renew bool `protobuf:"varint,13,opt,name=renew,proto3" json:"renew,omitempty"`
+	// The query has read a branch, so its answer counts only if it is fresh.
+	Branch      bool                      `protobuf:"varint,84,opt,name=branch,proto3" json:"branch,omitempty"`
+	Inspection  *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	Inventories *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
+	Lost        *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
+	Recodables  *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
+	Objects     *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
+	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
+	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
+	Voters        []uint64 `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3805,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3818,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -3397,6 +3912,13 @@ func (x *Answer) GetRenew() bool {
 	return false
 }
 
+func (x *Answer) GetBranch() bool {
+	if x != nil {
+		return x.Branch
+	}
+	return false
+}
+
 func (x *Answer) GetInspection() *Inspection {
 	if x != nil {
 		return x.Inspection
@@ -3404,9 +3926,9 @@ func (x *Answer) GetInspection() *Inspection {
 	return nil
 }
 
-func (x *Answer) GetRosters() *Rosters {
+func (x *Answer) GetInventories() *Inventories {
 	if x != nil {
-		return x.Rosters
+		return x.Inventories
 	}
 	return nil
 }
@@ -3425,6 +3947,27 @@ func (x *Answer) GetRecodables() *Recodables {
 	return nil
 }
 
+func (x *Answer) GetObjects() *Listing {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *Answer) GetWeak() *Weak {
+	if x != nil {
+		return x.Weak
+	}
+	return nil
+}
+
+func (x *Answer) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -3436,14 +3979,17 @@ type Located struct {
 	// Where in the file the first of those blocks begins.
 	PlacesOffset uint64 `protobuf:"varint,6,opt,name=places_offset,json=placesOffset,proto3" json:"places_offset,omitempty"`
 	// The namespace lets versions expire.
-	Expires       bool `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"`
+	Expires bool `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"`
+	// As far as the Detail asked for them.
+	Object        *Object          `protobuf:"bytes,14,opt,name=object,proto3" json:"object,omitempty"`
+	Blocks        []*blockpb.Block `protobuf:"bytes,15,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +4001,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +4014,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -3520,11 +4066,24 @@ func (x *Located) GetExpires() bool {
 	return false
 }
 
+func (x *Located) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Located) GetBlocks() []*blockpb.Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 type Counted struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Degraded uint64                 `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	Lost     uint64                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
-	Next     []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	Held     uint64                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// The log has been told of the map up to this epoch.
 	NodesEpoch uint64 `protobuf:"varint,5,opt,name=nodes_epoch,json=nodesEpoch,proto3" json:"nodes_epoch,omitempty"`
@@ -3535,14 +4094,27 @@ type Counted struct {
 	// Whole packs with more shards in one zone than the cluster calls for.
 	Crowded uint64 `protobuf:"varint,9,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Packs that would be lost if the stores that have crashed, and are not checked yet, lacked their shards.
-	Doubted       uint64 `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted uint64 `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// The packs that survive no loss, and whether protection is being raised.
+	Unprotected uint64            `protobuf:"varint,11,opt,name=unprotected,proto3" json:"unprotected,omitempty"`
+	Raising     bool              `protobuf:"varint,12,opt,name=raising,proto3" json:"raising,omitempty"`
+	Settings    *varvepb.Settings `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
+	// So are these sums, which are the header's.
+	StoredBytes    uint64 `protobuf:"varint,20,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	PackBytes      uint64 `protobuf:"varint,21,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
+	RawBytes       uint64 `protobuf:"varint,22,opt,name=raw_bytes,json=rawBytes,proto3" json:"raw_bytes,omitempty"`
+	RecodableBytes uint64 `protobuf:"varint,23,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
+	// Of the degraded and lost packs: the fewest further shards that one can lose.
+	LeastMargin *int32 `protobuf:"zigzag32,24,opt,name=least_margin,json=leastMargin,proto3,oneof" json:"least_margin,omitempty"`
+	// Of the degraded packs.
+	MissingShards uint64 `protobuf:"varint,25,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +4126,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +4139,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -3582,13 +4154,6 @@ func (x *Counted) GetLost() uint64 {
 		return x.Lost
 	}
 	return 0
-}
-
-func (x *Counted) GetNext() []byte {
-	if x != nil {
-		return x.Next
-	}
-	return nil
 }
 
 func (x *Counted) GetHeld() uint64 {
@@ -3640,11 +4205,74 @@ func (x *Counted) GetDoubted() uint64 {
 	return 0
 }
 
+func (x *Counted) GetUnprotected() uint64 {
+	if x != nil {
+		return x.Unprotected
+	}
+	return 0
+}
+
+func (x *Counted) GetRaising() bool {
+	if x != nil {
+		return x.Raising
+	}
+	return false
+}
+
+func (x *Counted) GetSettings() *varvepb.Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Counted) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *Counted) GetPackBytes() uint64 {
+	if x != nil {
+		return x.PackBytes
+	}
+	return 0
+}
+
+func (x *Counted) GetRawBytes() uint64 {
+	if x != nil {
+		return x.RawBytes
+	}
+	return 0
+}
+
+func (x *Counted) GetRecodableBytes() uint64 {
+	if x != nil {
+		return x.RecodableBytes
+	}
+	return 0
+}
+
+func (x *Counted) GetLeastMargin() int32 {
+	if x != nil && x.LeastMargin != nil {
+		return *x.LeastMargin
+	}
+	return 0
+}
+
+func (x *Counted) GetMissingShards() uint64 {
+	if x != nil {
+		return x.MissingShards
+	}
+	return 0
+}
+
 var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xa4\x01\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xa4\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -3652,30 +4280,35 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x06 \x01(\x04R\tseenIndex\"\xe4\b\n" +
+	"seen_index\x18\x06 \x01(\x04R\tseenIndex\"\xba\n" +
+	"\n" +
 	"\aCommand\x12-\n" +
-	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x121\n" +
+	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
+	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
+	"\balso_end\x18) \x03(\v2\x19.varve.namespace.EndLeaseR\aalsoEnd\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x17.varve.namespace.CommitH\x00R\x06commit\x121\n" +
 	"\x06settle\x18\x03 \x01(\v2\x17.varve.namespace.SettleH\x00R\x06settle\x12J\n" +
 	"\x0fcreate_snapshot\x18\x04 \x01(\v2\x1f.varve.namespace.CreateSnapshotH\x00R\x0ecreateSnapshot\x12J\n" +
 	"\x0fdelete_snapshot\x18\x05 \x01(\v2\x1f.varve.namespace.DeleteSnapshotH\x00R\x0edeleteSnapshot\x122\n" +
 	"\tconfigure\x18\x06 \x01(\v2\x12.varve.v1.SettingsH\x00R\tconfigure\x12S\n" +
 	"\x12commit_transaction\x18\v \x01(\v2\".varve.namespace.CommitTransactionH\x00R\x11commitTransaction\x12.\n" +
-	"\x05begin\x18\f \x01(\v2\x16.varve.namespace.BeginH\x00R\x05begin\x124\n" +
+	"\x05begin\x18\f \x01(\v2\x16.varve.namespace.BeginH\x00R\x05begin\x12.\n" +
+	"\x05abort\x18\x0e \x01(\v2\x16.varve.namespace.AbortH\x00R\x05abort\x124\n" +
 	"\areserve\x18\a \x01(\v2\x18.varve.namespace.ReserveH\x00R\areserve\x128\n" +
 	"\tend_lease\x18\b \x01(\v2\x19.varve.namespace.EndLeaseH\x00R\bendLease\x12>\n" +
 	"\vtell_stores\x18\t \x01(\v2\x1b.varve.namespace.TellStoresH\x00R\n" +
 	"tellStores\x12+\n" +
 	"\x04seal\x18\n" +
 	" \x01(\v2\x15.varve.namespace.SealH\x00R\x04seal\x12.\n" +
-	"\x05renew\x18\r \x01(\v2\x16.varve.namespace.RenewH\x00R\x05renew\x12.\n" +
-	"\x05abort\x18\x0e \x01(\v2\x16.varve.namespace.AbortH\x00R\x05abort\x124\n" +
+	"\x05renew\x18\r \x01(\v2\x16.varve.namespace.RenewH\x00R\x05renew\x124\n" +
 	"\aadvance\x18\x0f \x01(\v2\x18.varve.namespace.AdvanceH\x00R\aadvance\x12+\n" +
 	"\x04swap\x18\x10 \x01(\v2\x15.varve.namespace.SwapH\x00R\x04swap\x121\n" +
 	"\x06repair\x18\x11 \x01(\v2\x17.varve.namespace.RepairH\x00R\x06repair\x121\n" +
 	"\x06report\x18\x12 \x01(\v2\x17.varve.namespace.ReportH\x00R\x06report\x121\n" +
 	"\x06mended\x18\x13 \x01(\v2\x17.varve.namespace.MendedH\x00R\x06mended\x124\n" +
-	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\acheckedB\x04\n" +
+	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
+	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x12.\n" +
+	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
 	"\x02op\"\xdf\x01\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
@@ -3684,16 +4317,27 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"protection\x18\x03 \x01(\tR\n" +
 	"protection\x121\n" +
 	"\aoptions\x18\a \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12 \n" +
-	"\vtransaction\x18\b \x01(\tR\vtransactionJ\x04\b\x04\x10\a\"\x95\x01\n" +
+	"\vtransaction\x18\b \x01(\tR\vtransactionJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\x05Batch\x12'\n" +
+	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
+	"\n" +
+	"protection\x18\x02 \x01(\tR\n" +
+	"protection\x124\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\x83\x02\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
 	"\x03ref\x18\x03 \x01(\tR\x03ref\x12\x16\n" +
 	"\x06author\x18\x04 \x01(\tR\x06author\x12\x12\n" +
-	"\x04salt\x18\x05 \x01(\x04R\x04salt\"h\n" +
+	"\x04salt\x18\x05 \x01(\x04R\x04salt\x12/\n" +
+	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
+	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
+	"\x06branch\x18\x11 \x01(\tR\x06branch\"\x89\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
-	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\")\n" +
+	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
+	"\von_conflict\x18\x03 \x01(\tR\n" +
+	"onConflict\")\n" +
 	"\x05Renew\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\")\n" +
 	"\x05Abort\x12 \n" +
@@ -3701,28 +4345,34 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aAdvance\"X\n" +
 	"\x04Swap\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12'\n" +
-	"\x04from\x18\x02 \x03(\v2\x13.varve.block.PackIdR\x04from\"8\n" +
-	"\x06Repair\x12.\n" +
-	"\x06grafts\x18\x01 \x03(\v2\x16.varve.namespace.GraftR\x06grafts\"|\n" +
-	"\x05Graft\x12'\n" +
+	"\x04from\x18\x02 \x03(\v2\x13.varve.block.PackIdR\x04from\"J\n" +
+	"\x06Repair\x12@\n" +
+	"\freplacements\x18\x01 \x03(\v2\x1c.varve.namespace.ReplacementR\freplacements\"\x82\x01\n" +
+	"\vReplacement\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12$\n" +
 	"\x03old\x18\x02 \x03(\v2\x12.varve.block.ShardR\x03old\x12$\n" +
 	"\x03new\x18\x03 \x03(\v2\x12.varve.block.ShardR\x03new\"\x1e\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\fR\x05names\"-\n" +
 	"\x06Mended\x12#\n" +
-	"\rtrouble_index\x18\x01 \x01(\x04R\ftroubleIndex\":\n" +
-	"\aChecked\x12/\n" +
-	"\x06stores\x18\x01 \x03(\v2\x17.varve.namespace.RosterR\x06stores\"^\n" +
+	"\rtrouble_index\x18\x01 \x01(\x04R\ftroubleIndex\"+\n" +
+	"\x06Raised\x12!\n" +
+	"\fraised_index\x18\x01 \x01(\x04R\vraisedIndex\"=\n" +
+	"\aChecked\x122\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xe6\x01\n" +
 	"\x06Change\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\b\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12/\n" +
+	"\x06object\x18\r \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12,\n" +
+	"\x05reuse\x18\x0e \x01(\x0e2\x16.varve.namespace.ReuseR\x05reuse\x12\x17\n" +
+	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\"\b\n" +
 	"\x06Settle\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\"$\n" +
 	"\x0eDeleteSnapshot\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x90\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xdc\x01\n" +
 	"\aReserve\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x1d\n" +
@@ -3730,7 +4380,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"need_bytes\x18\x03 \x01(\x04R\tneedBytes\x12\x1f\n" +
 	"\vspare_bytes\x18\x04 \x01(\x04R\n" +
 	"spareBytes\x12\x16\n" +
-	"\x06upkeep\x18\x05 \x01(\bR\x06upkeep\"\\\n" +
+	"\x06upkeep\x18\x05 \x01(\bR\x06upkeep\x12\x10\n" +
+	"\x03own\x18\x06 \x01(\bR\x03own\x12 \n" +
+	"\vtransaction\x18\a \x01(\tR\vtransaction\x12\x16\n" +
+	"\x06shrink\x18\b \x01(\bR\x06shrink\"\\\n" +
 	"\bEndLease\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12(\n" +
 	"\rrenewals_seen\x18\x02 \x01(\x04H\x00R\frenewalsSeen\x88\x01\x01B\x10\n" +
@@ -3739,20 +4392,25 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"TellStores\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
-	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"\x06\n" +
-	"\x04Seal\"\xc9\x02\n" +
+	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
+	"\x04Seal\x12\x19\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xdc\x03\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
 	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x12\n" +
-	"\x04more\x18\a \x01(\bR\x04more\x12,\n" +
-	"\x05lease\x18\x04 \x01(\v2\x16.varve.namespace.LeaseR\x05lease\x12/\n" +
-	"\x06header\x18\x05 \x01(\v2\x17.varve.namespace.HeaderR\x06header\x12%\n" +
-	"\x0erefused_grafts\x18\b \x03(\tR\rrefusedGrafts\"G\n" +
+	"\x04more\x18\a \x01(\bR\x04more\x123\n" +
+	"\breserved\x18( \x01(\v2\x17.varve.namespace.ResultR\breserved\x12,\n" +
+	"\x05lease\x18\x04 \x01(\v2\x16.varve.namespace.LeaseR\x05lease\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12/\n" +
+	"\x06header\x18\x05 \x01(\v2\x17.varve.namespace.HeaderR\x06header\x121\n" +
+	"\x14refused_replacements\x18\b \x03(\tR\x13refusedReplacements\x121\n" +
+	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\x8a\x06\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe9\a\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -3767,22 +4425,28 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	" \x01(\v2!.varve.namespace.ListTransactionsH\x00R\x10listTransactions\x12.\n" +
 	"\x05judge\x18\v \x01(\v2\x16.varve.namespace.JudgeH\x00R\x05judge\x121\n" +
 	"\x06survey\x18\f \x01(\v2\x17.varve.namespace.SurveyH\x00R\x06survey\x124\n" +
-	"\ainspect\x18\r \x01(\v2\x18.varve.namespace.InspectH\x00R\ainspect\x12+\n" +
-	"\x04roll\x18\x0e \x01(\v2\x15.varve.namespace.RollH\x00R\x04roll\x128\n" +
-	"\tlist_lost\x18\x0f \x01(\v2\x19.varve.v1.ListLostRequestH\x00R\blistLostB\x04\n" +
-	"\x02op\"{\n" +
+	"\ainspect\x18\r \x01(\v2\x18.varve.namespace.InspectH\x00R\ainspect\x12G\n" +
+	"\x0etake_inventory\x18\x0e \x01(\v2\x1e.varve.namespace.TakeInventoryH\x00R\rtakeInventory\x128\n" +
+	"\tlist_lost\x18\x0f \x01(\v2\x19.varve.v1.ListLostRequestH\x00R\blistLost\x12A\n" +
+	"\flist_objects\x18\x1e \x01(\v2\x1c.varve.namespace.ListObjectsH\x00R\vlistObjects\x12;\n" +
+	"\n" +
+	"list_parts\x18\x1f \x01(\v2\x1a.varve.namespace.ListPartsH\x00R\tlistParts\x12A\n" +
+	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploadsB\x04\n" +
+	"\x02op\"\xac\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x19\n" +
 	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x12\n" +
-	"\x04etag\x18\x05 \x01(\tR\x04etag\"~\n" +
+	"\x04etag\x18\x05 \x01(\tR\x04etag\x12/\n" +
+	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\"\x9a\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06blocks\x18\x05 \x01(\bR\x06blocks\"C\n" +
+	"\x06blocks\x18\x05 \x01(\bR\x06blocks\x12\x1a\n" +
+	"\bmetadata\x18\x06 \x01(\bR\bmetadata\"C\n" +
 	"\x03Log\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
@@ -3796,24 +4460,39 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x12\n" +
-	"\x10ListTransactions\"\x1d\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\".\n" +
+	"\x10ListTransactions\x12\x1a\n" +
+	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
-	"\x05names\x18\x01 \x01(\fR\x05names\"\xdc\x01\n" +
+	"\x05names\x18\x01 \x01(\fR\x05names\"\x8d\x02\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fdead_sixteenths\x18\x01 \x01(\rR\x0edeadSixteenths\x12\x1d\n" +
 	"\n" +
 	"most_bytes\x18\x02 \x01(\x04R\tmostBytes\x12'\n" +
 	"\x04skip\x18\x03 \x03(\v2\x13.varve.block.PackIdR\x04skip\x128\n" +
 	"\trecodable\x18\x04 \x01(\v2\x1a.varve.namespace.RecodableR\trecodable\x12'\n" +
-	"\x0fspare_recodable\x18\x05 \x01(\bR\x0espareRecodable\"\xbd\x01\n" +
+	"\x0fspare_recodable\x18\x05 \x01(\bR\x0espareRecodable\x12/\n" +
+	"\x04weak\x18\n" +
+	" \x01(\v2\x1b.varve.namespace.PackOffsetR\x04weak\"M\n" +
+	"\n" +
+	"PackOffset\x12'\n" +
+	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xb6\x01\n" +
+	"\x04Weak\x12*\n" +
+	"\aschemes\x18\x01 \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12/\n" +
+	"\x04next\x18\x02 \x01(\v2\x1b.varve.namespace.PackOffsetR\x04next\x12!\n" +
+	"\fraised_index\x18\x03 \x01(\x04R\vraisedIndex\x12.\n" +
+	"\bsettings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\bsettings\"\x82\x02\n" +
 	"\tRecodable\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x1b\n" +
 	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x120\n" +
 	"\tfrom_pack\x18\x03 \x01(\v2\x13.varve.block.PackIdR\bfromPack\x12\x1f\n" +
 	"\vfrom_offset\x18\x04 \x01(\rR\n" +
 	"fromOffset\x12'\n" +
-	"\x04runt\x18\x05 \x01(\v2\x13.varve.block.PackIdR\x04runt\"t\n" +
+	"\x04runt\x18\x05 \x01(\v2\x13.varve.block.PackIdR\x04runt\x12\x1d\n" +
+	"\n" +
+	"fill_bytes\x18\x06 \x01(\x04R\tfillBytes\x12$\n" +
+	"\x0efill_before_ms\x18\a \x01(\x04R\ffillBeforeMs\"t\n" +
 	"\n" +
 	"Recodables\x12\x1d\n" +
 	"\n" +
@@ -3843,29 +4522,32 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\rR\x02to\x12\x12\n" +
-	"\x04live\x18\x06 \x03(\bR\x04live\",\n" +
-	"\x04Roll\x12\x12\n" +
+	"\x04live\x18\x06 \x03(\bR\x04live\"\xb8\x01\n" +
+	"\rTakeInventory\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
-	"\x03all\x18\x02 \x01(\bR\x03all\"\x8b\x01\n" +
-	"\x06Roster\x12\x12\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\x12E\n" +
+	"\achecked\x18\x03 \x03(\v2+.varve.namespace.TakeInventory.CheckedEntryR\achecked\x1a:\n" +
+	"\fCheckedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8e\x01\n" +
+	"\tInventory\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x14\n" +
 	"\x05names\x18\x03 \x01(\fR\x05names\x12\x1f\n" +
 	"\vcrash_index\x18\x04 \x01(\x04R\n" +
 	"crashIndex\x12\x14\n" +
-	"\x05final\x18\x05 \x01(\bR\x05final\"N\n" +
-	"\aRosters\x12/\n" +
-	"\x06stores\x18\x01 \x03(\v2\x17.varve.namespace.RosterR\x06stores\x12\x12\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"U\n" +
+	"\vInventories\x122\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"\n" +
 	"\n" +
 	"\bDescribe\"#\n" +
 	"\rListSnapshots\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\tR\x04from\"\x89\x01\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\"{\n" +
 	"\x06Census\x12.\n" +
-	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +
+	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashed\"\xc8\x06\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xe3\a\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -3880,15 +4562,19 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	" \x01(\v2\".varve.v1.ListTransactionsResponseR\ftransactions\x124\n" +
 	"\bverdicts\x18\v \x03(\x0e2\x18.varve.namespace.VerdictR\bverdicts\x12*\n" +
 	"\x06places\x18\f \x03(\v2\x12.varve.block.PlaceR\x06places\x12\x14\n" +
-	"\x05renew\x18\r \x01(\bR\x05renew\x12;\n" +
+	"\x05renew\x18\r \x01(\bR\x05renew\x12\x16\n" +
+	"\x06branch\x18T \x01(\bR\x06branch\x12;\n" +
 	"\n" +
 	"inspection\x18\x0e \x01(\v2\x1b.varve.namespace.InspectionR\n" +
-	"inspection\x122\n" +
-	"\arosters\x18\x0f \x01(\v2\x18.varve.namespace.RostersR\arosters\x12.\n" +
+	"inspection\x12>\n" +
+	"\vinventories\x18\x0f \x01(\v2\x1c.varve.namespace.InventoriesR\vinventories\x12.\n" +
 	"\x04lost\x18\x10 \x01(\v2\x1a.varve.v1.ListLostResponseR\x04lost\x12;\n" +
 	"\n" +
 	"recodables\x18\x11 \x01(\v2\x1b.varve.namespace.RecodablesR\n" +
-	"recodables\"\xd8\x01\n" +
+	"recodables\x122\n" +
+	"\aobjects\x18\x1e \x01(\v2\x18.varve.namespace.ListingR\aobjects\x12)\n" +
+	"\x04weak\x18# \x01(\v2\x15.varve.namespace.WeakR\x04weak\x12\x16\n" +
+	"\x06voters\x18, \x03(\x06R\x06voters\"\xb5\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -3896,11 +4582,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12*\n" +
 	"\x06places\x18\x05 \x03(\v2\x12.varve.block.PlaceR\x06places\x12#\n" +
 	"\rplaces_offset\x18\x06 \x01(\x04R\fplacesOffset\x12\x18\n" +
-	"\aexpires\x18\a \x01(\bR\aexpires\"\xa5\x02\n" +
+	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
+	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
+	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xeb\x04\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\fR\x04next\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\x04R\x04held\x12\x1f\n" +
 	"\vnodes_epoch\x18\x05 \x01(\x04R\n" +
 	"nodesEpoch\x12\x1b\n" +
@@ -3911,7 +4598,18 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"heldWidest\x12\x18\n" +
 	"\acrowded\x18\t \x01(\x04R\acrowded\x12\x18\n" +
 	"\adoubted\x18\n" +
-	" \x01(\x04R\adoubted*@\n" +
+	" \x01(\x04R\adoubted\x12 \n" +
+	"\vunprotected\x18\v \x01(\x04R\vunprotected\x12\x18\n" +
+	"\araising\x18\f \x01(\bR\araising\x12.\n" +
+	"\bsettings\x18\r \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12!\n" +
+	"\fstored_bytes\x18\x14 \x01(\x04R\vstoredBytes\x12\x1d\n" +
+	"\n" +
+	"pack_bytes\x18\x15 \x01(\x04R\tpackBytes\x12\x1b\n" +
+	"\traw_bytes\x18\x16 \x01(\x04R\brawBytes\x12'\n" +
+	"\x0frecodable_bytes\x18\x17 \x01(\x04R\x0erecodableBytes\x12&\n" +
+	"\fleast_margin\x18\x18 \x01(\x11H\x00R\vleastMargin\x88\x01\x01\x12%\n" +
+	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShardsB\x0f\n" +
+	"\r_least_marginJ\x04\b\x03\x10\x04*@\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_WAIT\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x11\n" +
@@ -3930,173 +4628,212 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(*Entry)(nil),                            // 1: varve.namespace.Entry
 	(*Command)(nil),                          // 2: varve.namespace.Command
 	(*Commit)(nil),                           // 3: varve.namespace.Commit
-	(*Begin)(nil),                            // 4: varve.namespace.Begin
-	(*CommitTransaction)(nil),                // 5: varve.namespace.CommitTransaction
-	(*Renew)(nil),                            // 6: varve.namespace.Renew
-	(*Abort)(nil),                            // 7: varve.namespace.Abort
-	(*Advance)(nil),                          // 8: varve.namespace.Advance
-	(*Swap)(nil),                             // 9: varve.namespace.Swap
-	(*Repair)(nil),                           // 10: varve.namespace.Repair
-	(*Graft)(nil),                            // 11: varve.namespace.Graft
-	(*Report)(nil),                           // 12: varve.namespace.Report
-	(*Mended)(nil),                           // 13: varve.namespace.Mended
-	(*Checked)(nil),                          // 14: varve.namespace.Checked
-	(*Change)(nil),                           // 15: varve.namespace.Change
-	(*Settle)(nil),                           // 16: varve.namespace.Settle
-	(*CreateSnapshot)(nil),                   // 17: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 18: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 19: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 20: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 21: varve.namespace.TellStores
-	(*Seal)(nil),                             // 22: varve.namespace.Seal
-	(*Result)(nil),                           // 23: varve.namespace.Result
-	(*Refusal)(nil),                          // 24: varve.namespace.Refusal
-	(*Query)(nil),                            // 25: varve.namespace.Query
-	(*Locate)(nil),                           // 26: varve.namespace.Locate
-	(*List)(nil),                             // 27: varve.namespace.List
-	(*Log)(nil),                              // 28: varve.namespace.Log
-	(*Diff)(nil),                             // 29: varve.namespace.Diff
-	(*Find)(nil),                             // 30: varve.namespace.Find
-	(*ListTransactions)(nil),                 // 31: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 32: varve.namespace.Judge
-	(*Survey)(nil),                           // 33: varve.namespace.Survey
-	(*Recodable)(nil),                        // 34: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 35: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 36: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 37: varve.namespace.Inspection
-	(*Need)(nil),                             // 38: varve.namespace.Need
-	(*Roll)(nil),                             // 39: varve.namespace.Roll
-	(*Roster)(nil),                           // 40: varve.namespace.Roster
-	(*Rosters)(nil),                          // 41: varve.namespace.Rosters
-	(*Describe)(nil),                         // 42: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 43: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 44: varve.namespace.Census
-	(*Answer)(nil),                           // 45: varve.namespace.Answer
-	(*Located)(nil),                          // 46: varve.namespace.Located
-	(*Counted)(nil),                          // 47: varve.namespace.Counted
-	nil,                                      // 48: varve.namespace.Inspection.CountsEntry
-	(*varvepb.RequestId)(nil),                // 49: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 50: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 51: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 52: varve.v1.CommitOptions
-	(Transaction_Kind)(0),                    // 53: varve.namespace.Transaction.Kind
-	(*blockpb.PackId)(nil),                   // 54: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 55: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 56: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 57: varve.block.Block
-	(*Store)(nil),                            // 58: varve.namespace.Store
-	(*varvepb.Error)(nil),                    // 59: varve.v1.Error
-	(*varvepb.Outcome)(nil),                  // 60: varve.v1.Outcome
-	(*Lease)(nil),                            // 61: varve.namespace.Lease
-	(*Header)(nil),                           // 62: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 63: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 64: varve.v1.ListLostRequest
-	(*varvepb.ListResponse)(nil),             // 65: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 66: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 67: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 68: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 69: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 70: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 71: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 72: varve.v1.ListLostResponse
-	(*varvepb.File)(nil),                     // 73: varve.v1.File
+	(*Batch)(nil),                            // 4: varve.namespace.Batch
+	(*Begin)(nil),                            // 5: varve.namespace.Begin
+	(*CommitTransaction)(nil),                // 6: varve.namespace.CommitTransaction
+	(*Renew)(nil),                            // 7: varve.namespace.Renew
+	(*Abort)(nil),                            // 8: varve.namespace.Abort
+	(*Advance)(nil),                          // 9: varve.namespace.Advance
+	(*Swap)(nil),                             // 10: varve.namespace.Swap
+	(*Repair)(nil),                           // 11: varve.namespace.Repair
+	(*Replacement)(nil),                      // 12: varve.namespace.Replacement
+	(*Report)(nil),                           // 13: varve.namespace.Report
+	(*Mended)(nil),                           // 14: varve.namespace.Mended
+	(*Raised)(nil),                           // 15: varve.namespace.Raised
+	(*Checked)(nil),                          // 16: varve.namespace.Checked
+	(*Change)(nil),                           // 17: varve.namespace.Change
+	(*Settle)(nil),                           // 18: varve.namespace.Settle
+	(*CreateSnapshot)(nil),                   // 19: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 20: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 21: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 22: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 23: varve.namespace.TellStores
+	(*Seal)(nil),                             // 24: varve.namespace.Seal
+	(*Result)(nil),                           // 25: varve.namespace.Result
+	(*Refusal)(nil),                          // 26: varve.namespace.Refusal
+	(*Query)(nil),                            // 27: varve.namespace.Query
+	(*Locate)(nil),                           // 28: varve.namespace.Locate
+	(*List)(nil),                             // 29: varve.namespace.List
+	(*Log)(nil),                              // 30: varve.namespace.Log
+	(*Diff)(nil),                             // 31: varve.namespace.Diff
+	(*Find)(nil),                             // 32: varve.namespace.Find
+	(*ListTransactions)(nil),                 // 33: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 34: varve.namespace.Judge
+	(*Survey)(nil),                           // 35: varve.namespace.Survey
+	(*PackOffset)(nil),                       // 36: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 37: varve.namespace.Weak
+	(*Recodable)(nil),                        // 38: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 39: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 40: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 41: varve.namespace.Inspection
+	(*Need)(nil),                             // 42: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 43: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 44: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 45: varve.namespace.Inventories
+	(*Describe)(nil),                         // 46: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 47: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 48: varve.namespace.Census
+	(*Answer)(nil),                           // 49: varve.namespace.Answer
+	(*Located)(nil),                          // 50: varve.namespace.Located
+	(*Counted)(nil),                          // 51: varve.namespace.Counted
+	nil,                                      // 52: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 53: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 54: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 55: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 56: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 57: varve.v1.CommitOptions
+	(Transaction_Kind)(0),                    // 58: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 59: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 60: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 61: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 62: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 63: varve.block.Block
+	(*Object)(nil),                           // 64: varve.namespace.Object
+	(Reuse)(0),                               // 65: varve.namespace.Reuse
+	(*Store)(nil),                            // 66: varve.namespace.Store
+	(*varvepb.Error)(nil),                    // 67: varve.v1.Error
+	(*varvepb.Outcome)(nil),                  // 68: varve.v1.Outcome
+	(*Lease)(nil),                            // 69: varve.namespace.Lease
+	(*Header)(nil),                           // 70: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 71: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 72: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 73: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 74: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 75: varve.namespace.ListUploads
+	(Detail)(0),                              // 76: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 77: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 78: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 79: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 80: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 81: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 82: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 83: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 84: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 85: varve.namespace.Listing
+	(*varvepb.File)(nil),                     // 86: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	49, // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	3,  // 1: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	16, // 2: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	17, // 3: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	18, // 4: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	50, // 5: varve.namespace.Command.configure:type_name -> varve.v1.Settings
-	5,  // 6: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
-	4,  // 7: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	19, // 8: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	20, // 9: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	21, // 10: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	22, // 11: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	6,  // 12: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	7,  // 13: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	8,  // 14: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	9,  // 15: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	10, // 16: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	12, // 17: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	13, // 18: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	14, // 19: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	15, // 20: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	51, // 21: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	52, // 22: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	53, // 23: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	52, // 24: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	51, // 25: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	54, // 26: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	11, // 27: varve.namespace.Repair.grafts:type_name -> varve.namespace.Graft
-	54, // 28: varve.namespace.Graft.pack:type_name -> varve.block.PackId
-	55, // 29: varve.namespace.Graft.old:type_name -> varve.block.Shard
-	55, // 30: varve.namespace.Graft.new:type_name -> varve.block.Shard
-	40, // 31: varve.namespace.Checked.stores:type_name -> varve.namespace.Roster
-	56, // 32: varve.namespace.Change.change:type_name -> varve.v1.Change
-	57, // 33: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	58, // 34: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	59, // 35: varve.namespace.Result.error:type_name -> varve.v1.Error
-	60, // 36: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	24, // 37: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	61, // 38: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	62, // 39: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	63, // 40: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	26, // 41: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	27, // 42: varve.namespace.Query.list:type_name -> varve.namespace.List
-	42, // 43: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	43, // 44: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	44, // 45: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	28, // 46: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	29, // 47: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	30, // 48: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	31, // 49: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	32, // 50: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	33, // 51: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	36, // 52: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	39, // 53: varve.namespace.Query.roll:type_name -> varve.namespace.Roll
-	64, // 54: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	57, // 55: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	54, // 56: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	34, // 57: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	54, // 58: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	54, // 59: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	50, // 60: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	38, // 61: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	48, // 62: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	51, // 63: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	40, // 64: varve.namespace.Rosters.stores:type_name -> varve.namespace.Roster
-	58, // 65: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	59, // 66: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	46, // 67: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	65, // 68: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	66, // 69: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	67, // 70: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	47, // 71: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	68, // 72: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	69, // 73: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	70, // 74: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,  // 75: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	71, // 76: varve.namespace.Answer.places:type_name -> varve.block.Place
-	37, // 77: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	41, // 78: varve.namespace.Answer.rosters:type_name -> varve.namespace.Rosters
-	72, // 79: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	35, // 80: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	73, // 81: varve.namespace.Located.file:type_name -> varve.v1.File
-	71, // 82: varve.namespace.Located.places:type_name -> varve.block.Place
-	63, // 83: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	54,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	21,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	22,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	3,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
+	18,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	19,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	20,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	55,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	6,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
+	5,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
+	8,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	21,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	22,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	23,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	24,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	7,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	9,   // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	10,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	11,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	13,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	14,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	16,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	15,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	4,   // 23: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	17,  // 24: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	56,  // 25: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	57,  // 26: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	56,  // 27: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	2,   // 28: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	58,  // 29: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	59,  // 30: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	57,  // 31: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	56,  // 32: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	60,  // 33: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	12,  // 34: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	60,  // 35: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	61,  // 36: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	61,  // 37: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	44,  // 38: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	62,  // 39: varve.namespace.Change.change:type_name -> varve.v1.Change
+	63,  // 40: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	64,  // 41: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	65,  // 42: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	66,  // 43: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	67,  // 44: varve.namespace.Result.error:type_name -> varve.v1.Error
+	68,  // 45: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	26,  // 46: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	25,  // 47: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	69,  // 48: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	70,  // 49: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	25,  // 50: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	71,  // 51: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	28,  // 52: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	29,  // 53: varve.namespace.Query.list:type_name -> varve.namespace.List
+	46,  // 54: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	47,  // 55: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	48,  // 56: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	30,  // 57: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	31,  // 58: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	32,  // 59: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	33,  // 60: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	34,  // 61: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	35,  // 62: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	40,  // 63: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	43,  // 64: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	72,  // 65: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	73,  // 66: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	74,  // 67: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	75,  // 68: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	76,  // 69: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	63,  // 70: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	60,  // 71: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	38,  // 72: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	36,  // 73: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	60,  // 74: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	71,  // 75: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	36,  // 76: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	55,  // 77: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	60,  // 78: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	60,  // 79: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	55,  // 80: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	42,  // 81: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	52,  // 82: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	56,  // 83: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	53,  // 84: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	44,  // 85: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	66,  // 86: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	67,  // 87: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	50,  // 88: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	77,  // 89: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	78,  // 90: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	79,  // 91: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	51,  // 92: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	80,  // 93: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	81,  // 94: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	82,  // 95: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 96: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	83,  // 97: varve.namespace.Answer.places:type_name -> varve.block.Place
+	41,  // 98: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	45,  // 99: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	84,  // 100: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	39,  // 101: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	85,  // 102: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	37,  // 103: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	86,  // 104: varve.namespace.Located.file:type_name -> varve.v1.File
+	83,  // 105: varve.namespace.Located.places:type_name -> varve.block.Place
+	64,  // 106: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	63,  // 107: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	71,  // 108: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	55,  // 109: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -4104,6 +4841,7 @@ func file_namespacepb_commands_proto_init() {
 	if File_namespacepb_commands_proto != nil {
 		return
 	}
+	file_namespacepb_objects_proto_init()
 	file_namespacepb_rows_proto_init()
 	file_namespacepb_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Commit)(nil),
@@ -4113,21 +4851,23 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Configure)(nil),
 		(*Command_CommitTransaction)(nil),
 		(*Command_Begin)(nil),
+		(*Command_Abort)(nil),
 		(*Command_Reserve)(nil),
 		(*Command_EndLease)(nil),
 		(*Command_TellStores)(nil),
 		(*Command_Seal)(nil),
 		(*Command_Renew)(nil),
-		(*Command_Abort)(nil),
 		(*Command_Advance)(nil),
 		(*Command_Swap)(nil),
 		(*Command_Repair)(nil),
 		(*Command_Report)(nil),
 		(*Command_Mended)(nil),
 		(*Command_Checked)(nil),
+		(*Command_Raised)(nil),
+		(*Command_Batch)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[19].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[24].OneofWrappers = []any{
+	file_namespacepb_commands_proto_msgTypes[21].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[26].OneofWrappers = []any{
 		(*Query_Locate)(nil),
 		(*Query_List)(nil),
 		(*Query_Describe)(nil),
@@ -4140,16 +4880,20 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_Judge)(nil),
 		(*Query_Survey)(nil),
 		(*Query_Inspect)(nil),
-		(*Query_Roll)(nil),
+		(*Query_TakeInventory)(nil),
 		(*Query_ListLost)(nil),
+		(*Query_ListObjects)(nil),
+		(*Query_ListParts)(nil),
+		(*Query_ListUploads)(nil),
 	}
+	file_namespacepb_commands_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,12 +29,14 @@ const (
 // Put asks a store to keep a shard. As the header of a stream it has no sums and no data: the body is
 // the one and then the other.
 type Put struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Sums          []byte                 `protobuf:"bytes,4,opt,name=sums,proto3" json:"sums,omitempty"`
-	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Size   uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Sums   []byte                 `protobuf:"bytes,4,opt,name=sums,proto3" json:"sums,omitempty"`
+	Data   []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// Other small shards, which share the message, the sync and the receipt.
+	More          []*Put `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *Put) GetSums() []byte {
 func (x *Put) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Put) GetMore() []*Put {
+	if x != nil {
+		return x.More
 	}
 	return nil
 }
@@ -218,7 +227,7 @@ func (x *Get) GetLength() uint32 {
 	return 0
 }
 
-// Pieces answers Get. On a stream it has no data, and comes after its own length (4 bytes, little-endian)
+// Pieces answers Get. There it has no data, and comes after its own length (4 bytes, little-endian)
 // and before the bytes of the pieces.
 type Pieces struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -682,13 +691,14 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\vvarve.store\"m\n" +
+	"\x13storepb/store.proto\x12\vvarve.store\"\x93\x01\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
 	"\x04sums\x18\x04 \x01(\fR\x04sums\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"!\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
+	"\x04more\x18\x06 \x03(\v2\x10.varve.store.PutR\x04more\"!\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"a\n" +
 	"\x03Get\x12\x16\n" +
@@ -753,14 +763,15 @@ var file_storepb_store_proto_goTypes = []any{
 	(*Listing_Shard)(nil), // 10: varve.store.Listing.Shard
 }
 var file_storepb_store_proto_depIdxs = []int32{
-	10, // 0: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
-	2,  // 1: varve.store.GetMany.gets:type_name -> varve.store.Get
-	3,  // 2: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	0,  // 0: varve.store.Put.more:type_name -> varve.store.Put
+	10, // 1: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
+	2,  // 2: varve.store.GetMany.gets:type_name -> varve.store.Get
+	3,  // 3: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }

@@ -25,12 +25,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// EraseOrder is a leader's word that shards may be erased (rule 5). It has no reply, and may be lost, late or repeated.
+// EraseOrder is a replica's word that shards may be erased (rule 5). It may be lost, late or repeated.
 type EraseOrder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// At most 4,096 shard names, end to end, as block.ShardName encodes them.
-	Names         []byte `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
+	Names []byte `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
+	// At most 4,096.
+	Tallies       []*Tally `protobuf:"bytes,3,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,11 +81,79 @@ func (x *EraseOrder) GetNames() []byte {
 	return nil
 }
 
-// Move asks a store to copy blocks into new packs, under its sender's lease. It is never sent twice (rule 1).
+func (x *EraseOrder) GetTallies() []*Tally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+// Tally says that a lease has ended, and how many of its shards the log knows to be on this store. A store that got
+// just so many need not ask about them. It saves work, and proves nothing.
+type Tally struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     uint64                 `protobuf:"fixed64,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Tally) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
+func (x *Tally) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Tally) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+// Move asks a store to copy blocks into new packs, under its sender's leases. It is never sent twice (rule 1).
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Namespace     uint64                 `protobuf:"fixed64,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Loads         []*Move_Load           `protobuf:"bytes,3,rep,name=loads,proto3" json:"loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -91,7 +161,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_upkeeppb_upkeep_proto_msgTypes[1]
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +173,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeeppb_upkeep_proto_msgTypes[1]
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,19 +186,12 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{1}
+	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Move) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
-	}
-	return 0
-}
-
-func (x *Move) GetNamespace() uint64 {
-	if x != nil {
-		return x.Namespace
 	}
 	return 0
 }
@@ -151,7 +214,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_upkeeppb_upkeep_proto_msgTypes[2]
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +226,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeeppb_upkeep_proto_msgTypes[2]
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +239,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{2}
+	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Moved) GetFormat() uint32 {
@@ -198,13 +261,14 @@ type Move_Load struct {
 	Id            *blockpb.PackId        `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Scheme        *varvepb.Scheme        `protobuf:"bytes,2,opt,name=scheme,proto3" json:"scheme,omitempty"`
 	Places        []*blockpb.Place       `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`
+	Namespace     uint64                 `protobuf:"fixed64,4,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move_Load) Reset() {
 	*x = Move_Load{}
-	mi := &file_upkeeppb_upkeep_proto_msgTypes[3]
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +280,7 @@ func (x *Move_Load) String() string {
 func (*Move_Load) ProtoMessage() {}
 
 func (x *Move_Load) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeeppb_upkeep_proto_msgTypes[3]
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +293,7 @@ func (x *Move_Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move_Load.ProtoReflect.Descriptor instead.
 func (*Move_Load) Descriptor() ([]byte, []int) {
-	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{1, 0}
+	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *Move_Load) GetId() *blockpb.PackId {
@@ -253,6 +317,13 @@ func (x *Move_Load) GetPlaces() []*blockpb.Place {
 	return nil
 }
 
+func (x *Move_Load) GetNamespace() uint64 {
+	if x != nil {
+		return x.Namespace
+	}
+	return 0
+}
+
 type Moved_Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The blocks that could not be read, by their index. The pack has the others, in order, each checked against its hash.
@@ -260,13 +331,14 @@ type Moved_Load struct {
 	// The pack's receipts, or none if it was not written.
 	Shards        []*blockpb.Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	Error         *varvepb.Error   `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	PassedOver    []*blockpb.Shard `protobuf:"bytes,4,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Moved_Load) Reset() {
 	*x = Moved_Load{}
-	mi := &file_upkeeppb_upkeep_proto_msgTypes[4]
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +350,7 @@ func (x *Moved_Load) String() string {
 func (*Moved_Load) ProtoMessage() {}
 
 func (x *Moved_Load) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeeppb_upkeep_proto_msgTypes[4]
+	mi := &file_upkeeppb_upkeep_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +363,7 @@ func (x *Moved_Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved_Load.ProtoReflect.Descriptor instead.
 func (*Moved_Load) Descriptor() ([]byte, []int) {
-	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{2, 0}
+	return file_upkeeppb_upkeep_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *Moved_Load) GetUnread() []uint32 {
@@ -315,30 +387,44 @@ func (x *Moved_Load) GetError() *varvepb.Error {
 	return nil
 }
 
+func (x *Moved_Load) GetPassedOver() []*blockpb.Shard {
+	if x != nil {
+		return x.PassedOver
+	}
+	return nil
+}
+
 var File_upkeeppb_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeeppb_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\x15upkeeppb/upkeep.proto\x12\fvarve.upkeep\x1a\x13blockpb/block.proto\x1a\x13varvepb/varve.proto\":\n" +
+	"\x15upkeeppb/upkeep.proto\x12\fvarve.upkeep\x1a\x13blockpb/block.proto\x1a\x13varvepb/varve.proto\"i\n" +
 	"\n" +
 	"EraseOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
-	"\x05names\x18\x02 \x01(\fR\x05names\"\xef\x01\n" +
+	"\x05names\x18\x02 \x01(\fR\x05names\x12-\n" +
+	"\atallies\x18\x03 \x03(\v2\x13.varve.upkeep.TallyR\atallies\"S\n" +
+	"\x05Tally\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x16\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xf5\x01\n" +
 	"\x04Move\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1c\n" +
-	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12-\n" +
-	"\x05loads\x18\x03 \x03(\v2\x17.varve.upkeep.Move.LoadR\x05loads\x1a\x81\x01\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
+	"\x05loads\x18\x03 \x03(\v2\x17.varve.upkeep.Move.LoadR\x05loads\x1a\x9f\x01\n" +
 	"\x04Load\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x02id\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\x12*\n" +
-	"\x06places\x18\x03 \x03(\v2\x12.varve.block.PlaceR\x06places\"\xc2\x01\n" +
+	"\x06places\x18\x03 \x03(\v2\x12.varve.block.PlaceR\x06places\x12\x1c\n" +
+	"\tnamespace\x18\x04 \x01(\x06R\tnamespaceJ\x04\b\x02\x10\x03\"\xf8\x01\n" +
 	"\x05Moved\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12.\n" +
-	"\x05loads\x18\x02 \x03(\v2\x18.varve.upkeep.Moved.LoadR\x05loads\x1aq\n" +
+	"\x05loads\x18\x02 \x03(\v2\x18.varve.upkeep.Moved.LoadR\x05loads\x1a\xa6\x01\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06unread\x18\x01 \x03(\rR\x06unread\x12*\n" +
 	"\x06shards\x18\x02 \x03(\v2\x12.varve.block.ShardR\x06shards\x12%\n" +
-	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05errorB3Z1github.com/tidewater-imaging/varve/proto/upkeeppbb\x06proto3"
+	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x123\n" +
+	"\vpassed_over\x18\x04 \x03(\v2\x12.varve.block.ShardR\n" +
+	"passedOverB3Z1github.com/tidewater-imaging/varve/proto/upkeeppbb\x06proto3"
 
 var (
 	file_upkeeppb_upkeep_proto_rawDescOnce sync.Once
@@ -352,32 +438,35 @@ func file_upkeeppb_upkeep_proto_rawDescGZIP() []byte {
 	return file_upkeeppb_upkeep_proto_rawDescData
 }
 
-var file_upkeeppb_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_upkeeppb_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_upkeeppb_upkeep_proto_goTypes = []any{
 	(*EraseOrder)(nil),     // 0: varve.upkeep.EraseOrder
-	(*Move)(nil),           // 1: varve.upkeep.Move
-	(*Moved)(nil),          // 2: varve.upkeep.Moved
-	(*Move_Load)(nil),      // 3: varve.upkeep.Move.Load
-	(*Moved_Load)(nil),     // 4: varve.upkeep.Moved.Load
-	(*blockpb.PackId)(nil), // 5: varve.block.PackId
-	(*varvepb.Scheme)(nil), // 6: varve.v1.Scheme
-	(*blockpb.Place)(nil),  // 7: varve.block.Place
-	(*blockpb.Shard)(nil),  // 8: varve.block.Shard
-	(*varvepb.Error)(nil),  // 9: varve.v1.Error
+	(*Tally)(nil),          // 1: varve.upkeep.Tally
+	(*Move)(nil),           // 2: varve.upkeep.Move
+	(*Moved)(nil),          // 3: varve.upkeep.Moved
+	(*Move_Load)(nil),      // 4: varve.upkeep.Move.Load
+	(*Moved_Load)(nil),     // 5: varve.upkeep.Moved.Load
+	(*blockpb.PackId)(nil), // 6: varve.block.PackId
+	(*varvepb.Scheme)(nil), // 7: varve.v1.Scheme
+	(*blockpb.Place)(nil),  // 8: varve.block.Place
+	(*blockpb.Shard)(nil),  // 9: varve.block.Shard
+	(*varvepb.Error)(nil),  // 10: varve.v1.Error
 }
 var file_upkeeppb_upkeep_proto_depIdxs = []int32{
-	3, // 0: varve.upkeep.Move.loads:type_name -> varve.upkeep.Move.Load
-	4, // 1: varve.upkeep.Moved.loads:type_name -> varve.upkeep.Moved.Load
-	5, // 2: varve.upkeep.Move.Load.id:type_name -> varve.block.PackId
-	6, // 3: varve.upkeep.Move.Load.scheme:type_name -> varve.v1.Scheme
-	7, // 4: varve.upkeep.Move.Load.places:type_name -> varve.block.Place
-	8, // 5: varve.upkeep.Moved.Load.shards:type_name -> varve.block.Shard
-	9, // 6: varve.upkeep.Moved.Load.error:type_name -> varve.v1.Error
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: varve.upkeep.EraseOrder.tallies:type_name -> varve.upkeep.Tally
+	4,  // 1: varve.upkeep.Move.loads:type_name -> varve.upkeep.Move.Load
+	5,  // 2: varve.upkeep.Moved.loads:type_name -> varve.upkeep.Moved.Load
+	6,  // 3: varve.upkeep.Move.Load.id:type_name -> varve.block.PackId
+	7,  // 4: varve.upkeep.Move.Load.scheme:type_name -> varve.v1.Scheme
+	8,  // 5: varve.upkeep.Move.Load.places:type_name -> varve.block.Place
+	9,  // 6: varve.upkeep.Moved.Load.shards:type_name -> varve.block.Shard
+	10, // 7: varve.upkeep.Moved.Load.error:type_name -> varve.v1.Error
+	9,  // 8: varve.upkeep.Moved.Load.passed_over:type_name -> varve.block.Shard
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_upkeeppb_upkeep_proto_init() }
@@ -391,7 +480,7 @@ func file_upkeeppb_upkeep_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeeppb_upkeep_proto_rawDesc), len(file_upkeeppb_upkeep_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,3 +17,14 @@ const (
 	// HeaderIdempotencyKey is, in a PUT, the caller's key.
 	HeaderIdempotencyKey = "Idempotency-Key"
 )
+
+// HeaderGateways is in replies about a namespace. It lists, as HOST:PORT with spaces between, the gateways to which the
+// namespace's small requests should go, so that they form batches. One with StandbyMark before it is for
+// when another fails. It is only advice.
+const (
+	HeaderGateways = "Varve-Gateways"
+	StandbyMark    = "+"
+)
+
+// PreferProcessing, as a request's Prefer header, asks for an interim reply of status 102 if the answer is late.
+const PreferProcessing = "processing"

@@ -167,13 +167,9 @@ func (x *Ledger) GetWatched() []*Entry {
 }
 
 type Entry struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Peer  *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Mark  *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
-	// The last run of the peer that has asked to be recorded.
-	Run uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
-	// Since `run` was heard from, this node has neither crashed nor been found overtaken.
-	Firsthand     bool `protobuf:"varint,4,opt,name=firsthand,proto3" json:"firsthand,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Mark          *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,20 +216,6 @@ func (x *Entry) GetMark() *Mark {
 		return x.Mark
 	}
 	return nil
-}
-
-func (x *Entry) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *Entry) GetFirsthand() bool {
-	if x != nil {
-		return x.Firsthand
-	}
-	return false
 }
 
 type Peer struct {
@@ -288,216 +270,20 @@ func (x *Peer) GetIncarnation() uint32 {
 	return 0
 }
 
-// Stop is there from a clean stop until the next start. The folder of each role gets a copy.
-type Stop struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last value of the counter.
-	Mark *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	// Those of whom a majority must record a run from this disk, and know of no other, for it to be proven.
-	Witnesses []*Peer `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	// The store is to be checked even if the next start is proven.
-	Unchecked bool `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
-	// The map's count of the store's crashes. A higher one was reported by a run that this disk does not know.
-	Crashes uint64 `protobuf:"varint,4,opt,name=crashes,proto3" json:"crashes,omitempty"`
-	// The witnesses and fellow voters that saw the stop.
-	Present       []*Presence `protobuf:"bytes,5,rep,name=present,proto3" json:"present,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Stop) Reset() {
-	*x = Stop{}
-	mi := &file_witnesspb_witness_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Stop) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Stop) ProtoMessage() {}
-
-func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Stop.ProtoReflect.Descriptor instead.
-func (*Stop) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Stop) GetMark() *Mark {
-	if x != nil {
-		return x.Mark
-	}
-	return nil
-}
-
-func (x *Stop) GetWitnesses() []*Peer {
-	if x != nil {
-		return x.Witnesses
-	}
-	return nil
-}
-
-func (x *Stop) GetUnchecked() bool {
-	if x != nil {
-		return x.Unchecked
-	}
-	return false
-}
-
-func (x *Stop) GetCrashes() uint64 {
-	if x != nil {
-		return x.Crashes
-	}
-	return 0
-}
-
-func (x *Stop) GetPresent() []*Presence {
-	if x != nil {
-		return x.Present
-	}
-	return nil
-}
-
-// Presence names a node, and the run of its own in which it answered. Run 0 bars the node from vouching or standing.
-type Presence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peer          *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Presence) Reset() {
-	*x = Presence{}
-	mi := &file_witnesspb_witness_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Presence) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Presence) ProtoMessage() {}
-
-func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
-func (*Presence) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Presence) GetPeer() *Peer {
-	if x != nil {
-		return x.Peer
-	}
-	return nil
-}
-
-func (x *Presence) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-// Word is an operator's, on its way to the root's replicas.
-type Word struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The incarnation that is gone for good, unless `replica` is set.
-	Peer *Peer `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	// A lost replica of the root, which alone is given up.
-	Replica       uint64 `protobuf:"fixed64,2,opt,name=replica,proto3" json:"replica,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Word) Reset() {
-	*x = Word{}
-	mi := &file_witnesspb_witness_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Word) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Word) ProtoMessage() {}
-
-func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Word.ProtoReflect.Descriptor instead.
-func (*Word) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Word) GetPeer() *Peer {
-	if x != nil {
-		return x.Peer
-	}
-	return nil
-}
-
-func (x *Word) GetReplica() uint64 {
-	if x != nil {
-		return x.Replica
-	}
-	return 0
-}
-
-// Visit is all that a node ever says to a witness. Every part may be left out.
+// Visit is all that a node ever says to a watcher. Every part may be left out.
 type Visit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The mark to keep. It replaces one of another run only if that is `checked`.
 	Mark *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	// A mark that the witness has shown, and that the sender has found in its own past.
-	Checked *Mark  `protobuf:"bytes,2,opt,name=checked,proto3" json:"checked,omitempty"`
-	Run     uint64 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
-	// The witness is to record `run`, if the last that it has is still `last_run`, which the sender has been shown.
-	Record  bool   `protobuf:"varint,6,opt,name=record,proto3" json:"record,omitempty"`
-	LastRun uint64 `protobuf:"fixed64,7,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
-	// The sender is stopping cleanly.
-	Leaving       bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// A mark that the watcher has shown, and that the sender has found in its own past.
+	Checked       *Mark `protobuf:"bytes,2,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	mi := &file_witnesspb_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +295,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	mi := &file_witnesspb_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +308,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{7}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Visit) GetMark() *Mark {
@@ -539,58 +325,18 @@ func (x *Visit) GetChecked() *Mark {
 	return nil
 }
 
-func (x *Visit) GetRun() uint64 {
-	if x != nil {
-		return x.Run
-	}
-	return 0
-}
-
-func (x *Visit) GetRecord() bool {
-	if x != nil {
-		return x.Record
-	}
-	return false
-}
-
-func (x *Visit) GetLastRun() uint64 {
-	if x != nil {
-		return x.LastRun
-	}
-	return 0
-}
-
-func (x *Visit) GetLeaving() bool {
-	if x != nil {
-		return x.Leaving
-	}
-	return false
-}
-
 // Memory answers a visit.
 type Memory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What the witness now has of the sender, if anything.
-	Mark    *Mark  `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	LastRun uint64 `protobuf:"fixed64,3,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
-	// `last_run` is on the witness's disk; or it is not, and the disk has just refused it.
-	Saved     bool `protobuf:"varint,4,opt,name=saved,proto3" json:"saved,omitempty"`
-	Unsavable bool `protobuf:"varint,5,opt,name=unsavable,proto3" json:"unsavable,omitempty"`
-	// As in Entry.
-	Firsthand bool `protobuf:"varint,6,opt,name=firsthand,proto3" json:"firsthand,omitempty"`
-	Leaving   bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// The run of the witness itself.
-	OwnRun uint64 `protobuf:"fixed64,8,opt,name=own_run,json=ownRun,proto3" json:"own_run,omitempty"`
-	// The witness's own start is proven, or may yet be.
-	Proven        bool `protobuf:"varint,9,opt,name=proven,proto3" json:"proven,omitempty"`
-	Pending       bool `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
+	// What the watcher now has of the sender, if anything.
+	Mark          *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Memory) Reset() {
 	*x = Memory{}
-	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	mi := &file_witnesspb_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +348,7 @@ func (x *Memory) String() string {
 func (*Memory) ProtoMessage() {}
 
 func (x *Memory) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	mi := &file_witnesspb_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +361,7 @@ func (x *Memory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memory.ProtoReflect.Descriptor instead.
 func (*Memory) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{8}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Memory) GetMark() *Mark {
@@ -625,75 +371,17 @@ func (x *Memory) GetMark() *Mark {
 	return nil
 }
 
-func (x *Memory) GetLastRun() uint64 {
-	if x != nil {
-		return x.LastRun
-	}
-	return 0
-}
-
-func (x *Memory) GetSaved() bool {
-	if x != nil {
-		return x.Saved
-	}
-	return false
-}
-
-func (x *Memory) GetUnsavable() bool {
-	if x != nil {
-		return x.Unsavable
-	}
-	return false
-}
-
-func (x *Memory) GetFirsthand() bool {
-	if x != nil {
-		return x.Firsthand
-	}
-	return false
-}
-
-func (x *Memory) GetLeaving() bool {
-	if x != nil {
-		return x.Leaving
-	}
-	return false
-}
-
-func (x *Memory) GetOwnRun() uint64 {
-	if x != nil {
-		return x.OwnRun
-	}
-	return 0
-}
-
-func (x *Memory) GetProven() bool {
-	if x != nil {
-		return x.Proven
-	}
-	return false
-}
-
-func (x *Memory) GetPending() bool {
-	if x != nil {
-		return x.Pending
-	}
-	return false
-}
-
 // Waits answers the question what a node is waiting for.
 type Waits struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Waits []*Wait                `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
-	// Its last stop was clean, and no other run is known since.
-	Clean         bool `protobuf:"varint,2,opt,name=clean,proto3" json:"clean,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Waits         []*Wait                `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Waits) Reset() {
 	*x = Waits{}
-	mi := &file_witnesspb_witness_proto_msgTypes[9]
+	mi := &file_witnesspb_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +393,7 @@ func (x *Waits) String() string {
 func (*Waits) ProtoMessage() {}
 
 func (x *Waits) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[9]
+	mi := &file_witnesspb_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +406,7 @@ func (x *Waits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waits.ProtoReflect.Descriptor instead.
 func (*Waits) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{9}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Waits) GetWaits() []*Wait {
@@ -728,28 +416,17 @@ func (x *Waits) GetWaits() []*Wait {
 	return nil
 }
 
-func (x *Waits) GetClean() bool {
-	if x != nil {
-		return x.Clean
-	}
-	return false
-}
-
 type Wait struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Group   uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	Missing []*Peer                `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
-	// The replicas among them that have said that they are lost, or are shown so by the map.
-	Lost []uint64 `protobuf:"fixed64,3,rep,packed,name=lost,proto3" json:"lost,omitempty"`
-	// Those among them at whose address another disk asks for their name.
-	Vacated       []*Peer `protobuf:"bytes,4,rep,name=vacated,proto3" json:"vacated,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Missing       []*Peer                `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_witnesspb_witness_proto_msgTypes[10]
+	mi := &file_witnesspb_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +438,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[10]
+	mi := &file_witnesspb_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +451,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{10}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Wait) GetGroup() uint64 {
@@ -791,20 +468,6 @@ func (x *Wait) GetMissing() []*Peer {
 	return nil
 }
 
-func (x *Wait) GetLost() []uint64 {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
-func (x *Wait) GetVacated() []*Peer {
-	if x != nil {
-		return x.Vacated
-	}
-	return nil
-}
-
 var File_witnesspb_witness_proto protoreflect.FileDescriptor
 
 const file_witnesspb_witness_proto_rawDesc = "" +
@@ -813,59 +476,29 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\x04Mark\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x06R\alineage\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\xaf\x01\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\xa9\x01\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06behind\x18\x01 \x01(\tR\x06behind\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\x06R\alineage\x12'\n" +
 	"\x04runs\x18\x03 \x03(\v2\x13.varve.witness.MarkR\x04runs\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12.\n" +
-	"\awatched\x18\x06 \x03(\v2\x14.varve.witness.EntryR\awatchedJ\x04\b\x05\x10\x06\"\x89\x01\n" +
+	"\awatched\x18\x06 \x03(\v2\x14.varve.witness.EntryR\awatched\"Y\n" +
 	"\x05Entry\x12'\n" +
 	"\x04peer\x18\x01 \x01(\v2\x13.varve.witness.PeerR\x04peer\x12'\n" +
-	"\x04mark\x18\x02 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x1c\n" +
-	"\tfirsthand\x18\x04 \x01(\bR\tfirsthand\"<\n" +
+	"\x04mark\x18\x02 \x01(\v2\x13.varve.witness.MarkR\x04mark\"<\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xcd\x01\n" +
-	"\x04Stop\x12'\n" +
-	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x121\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x13.varve.witness.PeerR\twitnesses\x12\x1c\n" +
-	"\tunchecked\x18\x03 \x01(\bR\tunchecked\x12\x18\n" +
-	"\acrashes\x18\x04 \x01(\x04R\acrashes\x121\n" +
-	"\apresent\x18\x05 \x03(\v2\x17.varve.witness.PresenceR\apresent\"E\n" +
-	"\bPresence\x12'\n" +
-	"\x04peer\x18\x01 \x01(\v2\x13.varve.witness.PeerR\x04peer\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\x06R\x03run\"I\n" +
-	"\x04Word\x12'\n" +
-	"\x04peer\x18\x01 \x01(\v2\x13.varve.witness.PeerR\x04peer\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\x06R\areplica\"\xca\x01\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"_\n" +
 	"\x05Visit\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12-\n" +
-	"\achecked\x18\x02 \x01(\v2\x13.varve.witness.MarkR\achecked\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x16\n" +
-	"\x06record\x18\x06 \x01(\bR\x06record\x12\x19\n" +
-	"\blast_run\x18\a \x01(\x06R\alastRun\x12\x18\n" +
-	"\aleaving\x18\b \x01(\bR\aleavingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x89\x02\n" +
+	"\achecked\x18\x02 \x01(\v2\x13.varve.witness.MarkR\achecked\"1\n" +
 	"\x06Memory\x12'\n" +
-	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x19\n" +
-	"\blast_run\x18\x03 \x01(\x06R\alastRun\x12\x14\n" +
-	"\x05saved\x18\x04 \x01(\bR\x05saved\x12\x1c\n" +
-	"\tunsavable\x18\x05 \x01(\bR\tunsavable\x12\x1c\n" +
-	"\tfirsthand\x18\x06 \x01(\bR\tfirsthand\x12\x18\n" +
-	"\aleaving\x18\a \x01(\bR\aleaving\x12\x17\n" +
-	"\aown_run\x18\b \x01(\x06R\x06ownRun\x12\x16\n" +
-	"\x06proven\x18\t \x01(\bR\x06proven\x12\x18\n" +
-	"\apending\x18\n" +
-	" \x01(\bR\apendingJ\x04\b\x02\x10\x03\"H\n" +
+	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\"2\n" +
 	"\x05Waits\x12)\n" +
-	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\x12\x14\n" +
-	"\x05clean\x18\x02 \x01(\bR\x05clean\"\x8e\x01\n" +
+	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\"K\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
-	"\amissing\x18\x02 \x03(\v2\x13.varve.witness.PeerR\amissing\x12\x12\n" +
-	"\x04lost\x18\x03 \x03(\x06R\x04lost\x12-\n" +
-	"\avacated\x18\x04 \x03(\v2\x13.varve.witness.PeerR\avacatedB4Z2github.com/tidewater-imaging/varve/proto/witnesspbb\x06proto3"
+	"\amissing\x18\x02 \x03(\v2\x13.varve.witness.PeerR\amissingB4Z2github.com/tidewater-imaging/varve/proto/witnesspbb\x06proto3"
 
 var (
 	file_witnesspb_witness_proto_rawDescOnce sync.Once
@@ -879,41 +512,32 @@ func file_witnesspb_witness_proto_rawDescGZIP() []byte {
 	return file_witnesspb_witness_proto_rawDescData
 }
 
-var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_witnesspb_witness_proto_goTypes = []any{
-	(*Mark)(nil),     // 0: varve.witness.Mark
-	(*Ledger)(nil),   // 1: varve.witness.Ledger
-	(*Entry)(nil),    // 2: varve.witness.Entry
-	(*Peer)(nil),     // 3: varve.witness.Peer
-	(*Stop)(nil),     // 4: varve.witness.Stop
-	(*Presence)(nil), // 5: varve.witness.Presence
-	(*Word)(nil),     // 6: varve.witness.Word
-	(*Visit)(nil),    // 7: varve.witness.Visit
-	(*Memory)(nil),   // 8: varve.witness.Memory
-	(*Waits)(nil),    // 9: varve.witness.Waits
-	(*Wait)(nil),     // 10: varve.witness.Wait
+	(*Mark)(nil),   // 0: varve.witness.Mark
+	(*Ledger)(nil), // 1: varve.witness.Ledger
+	(*Entry)(nil),  // 2: varve.witness.Entry
+	(*Peer)(nil),   // 3: varve.witness.Peer
+	(*Visit)(nil),  // 4: varve.witness.Visit
+	(*Memory)(nil), // 5: varve.witness.Memory
+	(*Waits)(nil),  // 6: varve.witness.Waits
+	(*Wait)(nil),   // 7: varve.witness.Wait
 }
 var file_witnesspb_witness_proto_depIdxs = []int32{
-	0,  // 0: varve.witness.Ledger.runs:type_name -> varve.witness.Mark
-	2,  // 1: varve.witness.Ledger.watched:type_name -> varve.witness.Entry
-	3,  // 2: varve.witness.Entry.peer:type_name -> varve.witness.Peer
-	0,  // 3: varve.witness.Entry.mark:type_name -> varve.witness.Mark
-	0,  // 4: varve.witness.Stop.mark:type_name -> varve.witness.Mark
-	3,  // 5: varve.witness.Stop.witnesses:type_name -> varve.witness.Peer
-	5,  // 6: varve.witness.Stop.present:type_name -> varve.witness.Presence
-	3,  // 7: varve.witness.Presence.peer:type_name -> varve.witness.Peer
-	3,  // 8: varve.witness.Word.peer:type_name -> varve.witness.Peer
-	0,  // 9: varve.witness.Visit.mark:type_name -> varve.witness.Mark
-	0,  // 10: varve.witness.Visit.checked:type_name -> varve.witness.Mark
-	0,  // 11: varve.witness.Memory.mark:type_name -> varve.witness.Mark
-	10, // 12: varve.witness.Waits.waits:type_name -> varve.witness.Wait
-	3,  // 13: varve.witness.Wait.missing:type_name -> varve.witness.Peer
-	3,  // 14: varve.witness.Wait.vacated:type_name -> varve.witness.Peer
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	0, // 0: varve.witness.Ledger.runs:type_name -> varve.witness.Mark
+	2, // 1: varve.witness.Ledger.watched:type_name -> varve.witness.Entry
+	3, // 2: varve.witness.Entry.peer:type_name -> varve.witness.Peer
+	0, // 3: varve.witness.Entry.mark:type_name -> varve.witness.Mark
+	0, // 4: varve.witness.Visit.mark:type_name -> varve.witness.Mark
+	0, // 5: varve.witness.Visit.checked:type_name -> varve.witness.Mark
+	0, // 6: varve.witness.Memory.mark:type_name -> varve.witness.Mark
+	7, // 7: varve.witness.Waits.waits:type_name -> varve.witness.Wait
+	3, // 8: varve.witness.Wait.missing:type_name -> varve.witness.Peer
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_witnesspb_witness_proto_init() }
@@ -927,7 +551,7 @@ func file_witnesspb_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witnesspb_witness_proto_rawDesc), len(file_witnesspb_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

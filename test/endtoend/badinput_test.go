@@ -71,7 +71,7 @@ func TestMalformedRequestsAreInvalid(t *testing.T) {
 		}
 		wantInvalid(t, method+" in broken protobuf", scene.Send(t, http.MethodPost, b.api+method, []byte{0x0a, 0x7f}, "Content-Type", varvepb.ContentType))
 		wantInvalid(t, method+" by GET", scene.Send(t, http.MethodGet, b.api+method, nil))
-		if !slices.Contains([]string{"Init", "Status", "ListNamespaces", "ListNodes"}, method) {
+		if !slices.Contains([]string{"Init", "Status", "ListNamespaces", "ListNodes", "ListKeys"}, method) {
 			wantInvalid(t, method+" of nothing", scene.Send(t, http.MethodPost, b.api+method, []byte("{}")))
 		}
 	}
@@ -134,11 +134,11 @@ func TestImpossiblePathsAndNamesAreInvalid(t *testing.T) {
 	}))
 	scene.WantCode(t, "a copy into a long folder", err, client.Invalid)
 
-	unfit := []string{"", "Upper", "a--b", "-ab", "ab-", "a_b", "a b", "a/b", "a@b", "a.b.c", "..", "ünï", "x-s3alias", strings.Repeat("n", 64)}
-	for _, name := range append([]string{"ab", "192.168.5.4", "sthree-x"}, unfit...) {
+	unfit := []string{"", "Upper", "a--b", "-ab", "ab-", "a_b", "a b", "a/b", "a@b", "a..b", "..", "ünï", "x-s3alias", strings.Repeat("n", 64)}
+	for _, name := range append([]string{"ab", "a.b.c", "192.168.5.4", "sthree-x"}, unfit...) {
 		scene.WantCode(t, "the namespace "+name, scene.Call(t, endpoint, "CreateNamespace", &varvepb.CreateNamespaceRequest{Name: name}, &varvepb.Namespace{}), client.Invalid)
 	}
-	for _, name := range append([]string{"v1", "v007", "txn-8f3ak2q7", "ol-s3", "x-s3", "table-s3", strings.Repeat("n", 57)}, unfit...) {
+	for _, name := range append([]string{"v1", "v007", "2027-06-01", "a~1", "txn-8f3ak2q7", "ol-s3", "x-s3", "table-s3", strings.Repeat("n", 57)}, unfit...) {
 		request := &varvepb.CreateSnapshotRequest{Namespace: "tiles", Name: name}
 		scene.WantCode(t, "the snapshot "+name, scene.Call(t, endpoint, "CreateSnapshot", request, &varvepb.Outcome{}), client.Invalid)
 	}

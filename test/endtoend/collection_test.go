@@ -129,10 +129,10 @@ func TestNsRmIsRefusedWhileAnythingIsHeldAndThenReturnsTheDiskSpace(t *testing.T
 		}
 	})
 	txn := s.Begin(scene.LongTTL)
-	s.Varve("ns", "rm", "tiles").Fails(t, client.Conflict)
+	s.Varve("ns", "rm", "tiles", "--yes").Fails(t, client.Conflict)
 	s.Abort(txn)
 	scene.Snapshot(t, s.C, "tiles", "paper")
-	s.Varve("ns", "rm", "tiles").Fails(t, client.Conflict)
+	s.Varve("ns", "rm", "tiles", "--yes").Fails(t, client.Conflict)
 	scene.Put(t, s.C, "tiles/unsealed", []byte("a refusal seals nothing"))
 	s.Varve("snapshot", "rm", "tiles", "paper").OK(t)
 	late := s.Withhold("publish/tiles", scene.PublishBody{}.File("late", scene.Content("late", 2*mib)).Commit())
@@ -140,7 +140,7 @@ func TestNsRmIsRefusedWhileAnythingIsHeldAndThenReturnsTheDiskSpace(t *testing.T
 	// This store hears of the deletion only after the namespace's group is gone.
 	away := s.Names(append(s.Tiles.Replicas, s.Gateway)...)[0]
 	s.Kill(away)
-	s.Varve("ns", "rm", "tiles").OK(t)
+	s.Varve("ns", "rm", "tiles", "--yes").OK(t)
 	scene.WantCode(t, "a publish that began before", late().Failure(), client.NotFound, client.Unavailable)
 	s.Varve("ns", "show", "tiles").Fails(t, client.NotFound)
 	s.Restart(away)

@@ -177,7 +177,7 @@ func snapshotsNeverChange(t *testing.T, s shell) {
 	s.run("snapshot", "create", "~@v9", "future").Fails(t, client.NotFound)
 	s.put("forged", "~@paper-2027/a").Fails(t, client.Invalid)
 	s.run("rm", "~@paper-2027/a").Fails(t, client.Invalid)
-	s.run("ns", "rm", s.namespace).Fails(t, client.Conflict)
+	s.run("ns", "rm", s.namespace, "--yes").Fails(t, client.Conflict)
 	s.wantText("one", "~@paper-2027/a")
 
 	// A citation may come to mean nothing, but never other bytes.
@@ -190,7 +190,7 @@ func snapshotsNeverChange(t *testing.T, s shell) {
 	}
 	wantFields(t, left[0], object{"name": "paper-2027", "version": 1})
 	s.run("snapshot", "rm", s.namespace, "paper-2027").OK(t)
-	s.run("ns", "rm", s.namespace).OK(t)
+	s.run("ns", "rm", s.namespace, "--yes").OK(t)
 	s.run("ns", "create", s.namespace).Fails(t, client.Conflict)
 }
 
@@ -206,14 +206,14 @@ func namespacesComeAndGo(t *testing.T, s shell) {
 	}
 	s.run("ns", "create", s.namespace).Fails(t, client.Conflict)
 	s.put("before", "~/a").OK(t)
-	s.run("ns", "set", s.namespace, "--protection", "erasure", "--keep-versions", "5").OK(t)
+	s.run("ns", "set", s.namespace, "--protection", "erasure", "--keep-versions", "5", "--yes").OK(t)
 	// Every gateway must follow the change, and then the deletion, whatever it has cached.
 	for _, gateway := range s.cluster.Names() {
 		c := s.cluster.Client(gateway)
 		scene.Put(t, c, s.namespace+"/"+gateway, []byte(gateway))
 		scene.OnlyBlock(t, c, s.namespace+"/"+gateway, "6+3", 9)
 	}
-	s.run("ns", "rm", s.namespace).OK(t)
+	s.run("ns", "rm", s.namespace, "--yes").OK(t)
 	s.run("ns", "show", s.namespace).Fails(t, client.NotFound)
 	s.put("x", "~/a").Fails(t, client.NotFound)
 	if listed() {

@@ -151,7 +151,7 @@ func TestAVersionIsKeptWhileEitherLimitCoversIt(t *testing.T) {
 	s.Abort(txn)
 	s.AwaitPurged(garbage)
 	scene.WantFile(t, s.C, "tiles@v1/a", []byte("1"))
-	s.Varve("ns", "set", "tiles", "--keep-versions", "2", "--keep-for", "1ms").OK(t)
+	s.Varve("ns", "set", "tiles", "--keep-versions", "2", "--keep-for", "1ms", "--yes").OK(t)
 	s.AwaitExpired(2)
 	scene.WantFile(t, s.C, "tiles@v3/a", []byte("3"))
 }

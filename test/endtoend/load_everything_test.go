@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/lab/load"
 	"github.com/tidewater-imaging/varve/lab/report"
 	"github.com/tidewater-imaging/varve/lab/target"
@@ -20,7 +19,7 @@ import (
 func TestEveryFieldOfAWorkloadRunsAndGetsRightAnswersWhileVersionsExpire(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
-	store := varve.Target{Config: client.Config{Endpoints: cluster.Endpoints()}}
+	store := varve.Target{Config: cluster.Config()}
 	for _, c := range []struct {
 		name   string
 		retain workload.Retain
@@ -70,6 +69,10 @@ func (c forgetfulConn) Create(ctx context.Context, namespace string, settings ta
 }
 
 func loadEverything(t *testing.T, store target.Target, retain workload.Retain, parts int) *report.Report {
+	return loadInParts(t, load.Config{Workload: everything(t, retain), Target: store, Duration: 6 * time.Second}, parts)
+}
+
+func everything(t *testing.T, retain workload.Retain) *workload.Workload {
 	text, err := os.ReadFile("../../lab/load/testdata/everything.json")
 	if err != nil {
 		t.Fatal(err)
@@ -79,12 +82,17 @@ func loadEverything(t *testing.T, store target.Target, retain workload.Retain, p
 		t.Fatal(err)
 	}
 	w.Retain = retain
+	return w
+}
+
+func loadInParts(t *testing.T, config load.Config, parts int) *report.Report {
 	reports := make([]*report.Report, parts)
 	var generators sync.WaitGroup
 	for part := range parts {
 		generators.Go(func() {
 			var err error
-			config := load.Config{Workload: w, Target: store, Duration: 6 * time.Second, Part: part, Parts: parts, MeetTimeout: harness.Patience}
+			config := config
+			config.Part, config.Parts, config.MeetTimeout = part, parts, harness.Patience
 			if reports[part], err = load.Run(t.Context(), config); err != nil {
 				t.Error(err)
 			}

@@ -14,8 +14,9 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
+	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -58,7 +59,7 @@ func TestRandomBytesOnEveryRouteAreRefused(t *testing.T) {
 			}
 			// Unknown fields are skipped, so a method that needs no argument may well succeed.
 			err := scene.Send(t, http.MethodPost, b.api+route, body, "Content-Type", contentType).Failure()
-			if err != nil || route != "Status" && route != "ListNamespaces" && route != "ListNodes" {
+			if err != nil || route != "Status" && route != "ListNamespaces" && route != "ListNodes" && route != "ListKeys" {
 				scene.WantCode(t, fmt.Sprintf("%s with %.40x", route, body), err, client.Invalid, client.NotFound, client.Conflict)
 			}
 		}
@@ -80,7 +81,7 @@ func TestRandomBytesOnEveryRouteAreRefused(t *testing.T) {
 	}
 }
 
-// Any listed node can be posed as until links are authenticated, so noise can get past the greeting.
+// Whoever has the token can pose as any listed node, so noise can get past the greeting.
 func TestRandomBytesFromAPeerBringNoNodeDown(t *testing.T) {
 	b, wantUnharmed := newBesieged(t)
 	defer wantUnharmed()
@@ -103,7 +104,7 @@ func TestRandomBytesFromAPeerBringNoNodeDown(t *testing.T) {
 	// These frames have true checksums, so their noise reaches every handler.
 	peer := transport.New(transport.Config{
 		ClusterID: clusterID, Self: transport.Peer{Node: 2, Incarnation: 1}, Log: slog.New(slog.DiscardHandler),
-		Address: func(uint32) (string, bool) { return b.gateway.Address(), true },
+		Address: func(uint32) (string, bool) { return b.gateway.Address(), true }, Dial: harness.AsNode().Dial(nil),
 	})
 	defer peer.Close()
 	var calls sync.WaitGroup

@@ -120,7 +120,7 @@ func stall(s *scene.Scene, file string) (finish func() ([]byte, error)) {
 	s.T.Helper()
 	request, err := http.NewRequestWithContext(s.T.Context(), http.MethodGet, s.Endpoint()+"/v1/files/"+file, nil)
 	must(s.T, err)
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request) //nolint:bodyclose // finish closes it.
+	response, err := harness.HTTP().Transport.RoundTrip(request) //nolint:bodyclose // finish closes it.
 	must(s.T, err)
 	first := make([]byte, kib)
 	if _, err := io.ReadFull(response.Body, first); err != nil || response.StatusCode != http.StatusOK {
@@ -233,5 +233,7 @@ func (see tap) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err := see(r); err != nil {
 		return nil, err
 	}
-	return (&http.Transport{DisableKeepAlives: true}).RoundTrip(r)
+	own := harness.Keyless()
+	own.DisableKeepAlives = true
+	return own.RoundTrip(r)
 }

@@ -45,7 +45,7 @@ func TestAReplicaThatIsFarBehindCatchesUpBySnapshot(t *testing.T) {
 	}
 
 	// The next commit needs the laggard. After it, the laggard is the only replica left.
-	cluster.Restart(laggard)
+	scene.Revive(t, cluster, laggard)
 	leader := scene.Describe(t, c, "tiles").Leader
 	third := scene.Without(ns.Replicas, leader, laggard)[0]
 	cluster.Stop(third)
@@ -56,9 +56,10 @@ func TestAReplicaThatIsFarBehindCatchesUpBySnapshot(t *testing.T) {
 		t.Fatalf("the replica that caught up lists %d files, not %d", got, commits*filesPerCommit)
 	}
 
-	// What it was sent must be on its disk. The third replica lacks the last commit, and so cannot lead.
+	// What it was sent must be on its disk. The third replica lacks the last commit, and the leader comes back empty.
 	cluster.Stop(laggard)
-	cluster.Restart(laggard, third)
+	cluster.Wipe(leader)
+	cluster.Restart(laggard, third, leader)
 	scene.AwaitServing(t, c, "tiles")
 	if now := scene.Describe(t, c, "tiles"); now.Head != head || now.Files != commits*filesPerCommit+1 {
 		t.Fatalf("at version %d, the namespace is %+v", head, now)
@@ -99,7 +100,6 @@ func TestAWipedFirstNodeFoundsNoSecondCluster(t *testing.T) {
 	}
 
 	cluster.Restart(cluster.Names("n1")...)
-	cluster.GiveUpIfAwaited("n1")
 	cluster.AwaitMap()
 	reborn := cluster.Client("n1")
 	after := scene.Status(t, reborn)
@@ -124,12 +124,14 @@ func incarnation(s client.Status, name string) uint32 {
 func TestAWipedReplicaAndAStaleOneDoNotMakeAMajority(t *testing.T) {
 	cluster := scene.Start(t, 8)
 	c := cluster.Client()
-	ns := scene.Create(t, c, "tiles", client.CreateOptions{})
-	scene.Put(t, c, "tiles/a", []byte("old"))
+	// The root must keep a majority without the three, or it too would wait for the keeper, and could not admit the new disk.
+	root := scene.Status(t, c).RootReplicas
+	ns := scene.CreateWhere(t, c, "tiles", func(replicas []string) bool { return 2*len(scene.Without(root, replicas...)) > len(root) })
+	scene.Put(t, c, ns.Name+"/a", []byte("old"))
 	followers := scene.Without(ns.Replicas, ns.Leader)
 	stale, wiped, keeper := followers[0], followers[1], ns.Leader
 	cluster.Stop(stale)
-	scene.Put(t, c, "tiles/a", []byte("new"))
+	scene.Put(t, c, ns.Name+"/a", []byte("new"))
 	cluster.Stop(keeper)
 	cluster.Kill(wiped)
 	cluster.Wipe(wiped)
@@ -138,7 +140,7 @@ func TestAWipedReplicaAndAStaleOneDoNotMakeAMajority(t *testing.T) {
 
 	var tries sync.WaitGroup
 	for _, gateway := range cluster.Running() {
-		file := cluster.Node(gateway).Endpoint + "/v1/files/tiles/a"
+		file := cluster.Node(gateway).Endpoint + "/v1/files/" + ns.Name + "/a"
 		tries.Go(func() {
 			scene.WantCode(t, "GET through "+gateway, scene.Send(t, http.MethodGet, file, nil).Failure(), client.Unavailable)
 		})
@@ -147,16 +149,16 @@ func TestAWipedReplicaAndAStaleOneDoNotMakeAMajority(t *testing.T) {
 		})
 	}
 	tries.Go(func() {
-		_, _, err := c.Read(t.Context(), scene.Address(t, "tiles/a"), client.ReadOptions{})
+		_, _, err := c.Read(t.Context(), scene.Address(t, ns.Name+"/a"), client.ReadOptions{})
 		scene.WantCode(t, "a patient read", err, client.Unavailable)
 	})
 	tries.Wait()
 
 	cluster.Restart(keeper)
-	scene.AwaitServing(t, c, "tiles")
-	scene.WantTree(t, c, "tiles", 2, "a")
+	scene.AwaitServing(t, c, ns.Name)
+	scene.WantTree(t, c, ns.Name, 2, "a")
 	for _, gateway := range cluster.Names() {
-		scene.WantFile(t, cluster.Client(gateway), "tiles/a", []byte("new"))
+		scene.WantFile(t, cluster.Client(gateway), ns.Name+"/a", []byte("new"))
 	}
 }
 
@@ -170,7 +172,7 @@ func TestDevBringsBackTheSameCluster(t *testing.T) {
 	}
 	var files []string
 	for i, end := range []func(){
-		cluster.StopDev,
+		func() { cluster.StopDev() },
 		cluster.KillDev,
 		func() { cluster.StopDev(); cluster.Wipe("n1") },
 	} {

@@ -36,9 +36,9 @@ func metered(s *scene.Scene) (config string, sent *atomic.Int64) {
 			go relay(from)
 		}
 	}()
-	config = filepath.Join(s.T.TempDir(), "config.json")
-	must(s.T, os.WriteFile(config, []byte(`{"endpoints": ["http://`+listener.Addr().String()+`"]}`), 0o600))
-	return config, sent
+	through := s.Config()
+	through.Endpoints = []string{"http://" + listener.Addr().String()}
+	return s.WriteConfig(through), sent
 }
 
 type counter struct{ *atomic.Int64 }

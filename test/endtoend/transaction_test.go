@@ -198,6 +198,7 @@ func TestOfTransactionsThatWriteOnePathTheFirstToCommitWins(t *testing.T) {
 			scene.WantSays(t, "a loser's commit", err, client.Conflict, "prize")
 			_, err = s.TryEnd(txns[i])
 			scene.WantSays(t, "a loser's second commit", err, client.Conflict, "prize")
+			s.Abort(txns[i])
 		}
 	}
 	s.AwaitNoTransactions()

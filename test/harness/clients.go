@@ -1,11 +1,14 @@
 package harness
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 )
@@ -29,11 +32,18 @@ func (c *Cluster) Client(names ...string) *client.Client {
 	return c.ClientWith(client.Config{Endpoints: c.Endpoints(names...)})
 }
 
-// ClientWith returns a client that is closed when the test ends. Without endpoints, it gets all.
+// ClientWith returns a client that is closed when the test ends. Without endpoints, it gets all, and without a key the admin's.
 func (c *Cluster) ClientWith(config client.Config) *client.Client {
 	c.t.Helper()
 	if len(config.Endpoints) == 0 {
 		config.Endpoints = c.Endpoints()
+	}
+	// Most tests count or hold the messages of one attempt, which a second would go round.
+	config.HedgeAfter = cmp.Or(config.HedgeAfter, time.Hour)
+	admin := c.Config()
+	config.OnlyEndpoints = true // A test means the gateways that it names.
+	if config.CAFile = admin.CAFile; config.AccessKey == "" {
+		config.AccessKey, config.SecretKey = admin.AccessKey, admin.SecretKey
 	}
 	made, err := client.New(config)
 	c.must(err)
@@ -44,8 +54,24 @@ func (c *Cluster) ClientWith(config client.Config) *client.Client {
 // ConfigFor writes a config file whose gateways are the nodes, and returns its path, for --config.
 func (c *Cluster) ConfigFor(names ...string) string {
 	c.t.Helper()
+	config := c.Config()
+	config.Endpoints, config.OnlyEndpoints = c.Endpoints(names...), true
+	return c.WriteConfig(config)
+}
+
+// Config has all nodes as gateways, and the first admin key.
+func (c *Cluster) Config() client.Config {
+	config := Admin()
+	config.Endpoints, config.CAFile = c.Endpoints(), filepath.Join(c.Dir(), "ca.pem")
+	return config
+}
+
+// WriteConfig writes a config file, and returns its path.
+func (c *Cluster) WriteConfig(config client.Config) string {
+	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), "config.json")
-	c.must(os.WriteFile(path, fmt.Appendf(nil, `{"endpoints": ["%s"]}`, strings.Join(c.Endpoints(names...), `", "`)), 0o600))
+	text, err := json.Marshal(config)
+	c.must(errors.Join(err, os.WriteFile(path, text, 0o600)))
 	return path
 }
 

@@ -47,12 +47,12 @@ type Node struct {
 	Dir     string   `json:"dir"`
 	Metrics string   `json:"metrics"`
 	Command []string `json:"command"`
-	// Endpoint is its URL, such as "http://127.0.0.1:10001".
+	// Endpoint is its URL, such as "https://127.0.0.1:10001".
 	Endpoint string `json:"-"`
 }
 
 // Address is the node's host and port.
-func (n Node) Address() string { return strings.TrimPrefix(n.Endpoint, "http://") }
+func (n Node) Address() string { return strings.TrimPrefix(n.Endpoint, "https://") }
 
 // Start runs a cluster until the test ends, and returns once it is ready.
 func Start(t testing.TB, options Options) *Cluster {
@@ -60,7 +60,13 @@ func Start(t testing.TB, options Options) *Cluster {
 	c := &Cluster{t: t, root: t.TempDir(), running: map[string]*child.Process{}}
 	nodes := cmp.Or(options.Nodes, 12)
 	c.command = []string{cmp.Or(options.Binary, Binary("varve")), "dev", "--dir", c.Dir(), "--nodes", strconv.Itoa(nodes), "--port", strconv.Itoa(Ports(t, nodes)), "--"}
+	if nodes == 3 || nodes == 9 {
+		// Tests want three copies of three nodes, and 6+3 of nine, though that leaves no store to spare.
+		c.command = append(c.command, "--small-cluster", strconv.Itoa(nodes+1))
+	}
 	c.command = append(c.command, options.ServeArgs...)
+	c.must(os.MkdirAll(c.Dir(), 0o700))
+	c.must(os.WriteFile(filepath.Join(c.Dir(), "token"), []byte(Token), 0o600))
 	t.Cleanup(c.finish)
 	c.StartDev()
 	return c
@@ -111,14 +117,19 @@ func (c *Cluster) adopt(clusterFile []byte) {
 		c.must(err)
 		c.running[node.Name] = &child.Process{Process: found}
 	}
+	for _, node := range c.nodes {
+		if c.running[node.Name] != nil && !slices.ContainsFunc(file.Nodes, func(listed Node) bool { return listed.Name == node.Name }) {
+			file.Nodes = append(file.Nodes, node) // It joined by hand.
+		}
+	}
 	c.nodes = file.Nodes
 }
 
 // StopDev ends `varve dev` as Ctrl-C does. The test fails if a node that it started is left running.
-// Nodes that were restarted by hand must be killed first.
-func (c *Cluster) StopDev() {
+// Nodes that were restarted by hand must be killed first, or be named in `byHand`, and then run on.
+func (c *Cluster) StopDev(byHand ...string) {
 	c.t.Helper()
-	names := c.Running()
+	names := slices.DeleteFunc(c.Running(), func(name string) bool { return slices.Contains(byHand, name) })
 	nodes := c.release(names)
 	dev := c.releaseDev()
 	c.must(dev.Signal(syscall.SIGINT))

@@ -101,10 +101,10 @@ func waitAndMeasure(started *exec.Cmd) (peak int64) {
 	}
 }
 
-// Run runs a command that finds this cluster through VARVE_CONFIG.
+// Run runs a command that finds this cluster through VARVE_CONFIG, and has its token.
 func (c *Cluster) Run(command Command) Result {
 	c.t.Helper()
-	command.Env = append([]string{"VARVE_CONFIG=" + c.ConfigFile()}, command.Env...)
+	command.Env = append([]string{"VARVE_CONFIG=" + c.ConfigFile(), "VARVE_TOKEN=" + Token}, command.Env...)
 	return Run(c.t, command)
 }
 

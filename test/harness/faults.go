@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/tidewater-imaging/varve/lab/processes/child"
 )
@@ -90,21 +94,48 @@ func (c *Cluster) Resume(names ...string) {
 func (c *Cluster) Restart(names ...string) {
 	c.t.Helper()
 	for _, name := range names {
-		c.launch(name, nil)
+		c.launch(name, nil, nil)
 	}
 	for _, name := range names {
 		c.awaitListening(name)
 	}
 }
 
+// AwaitRecovery is AwaitMap, and then waits until the replicas of restarted nodes count again. Until then a group may
+// have to wait for any other that fails (rule 8).
+func (c *Cluster) AwaitRecovery() {
+	c.t.Helper()
+	c.AwaitMap()
+	Eventually(c.t, "recovery to end", func() error {
+		if left := c.Metric("varve_replicas_recovering"); left > 0 {
+			return fmt.Errorf("%v replicas are on it", left)
+		}
+		return nil
+	})
+}
+
 // RestartWith is Restart of one node with more flags, which hold until it next ends.
 func (c *Cluster) RestartWith(name string, flags ...string) {
 	c.t.Helper()
-	c.launch(name, flags)
+	c.launch(name, nil, flags)
 	c.awaitListening(name)
 }
 
-func (c *Cluster) launch(name string, flags []string) {
+// RestartOnOneCore is Restart of one node on the last core that this process may use, and with none of its files in
+// the page cache, as after a small machine has booted. It returns when it began the start.
+func (c *Cluster) RestartOnOneCore(name string) (began time.Time) {
+	c.t.Helper()
+	cores, err := child.StatusField("/proc/self/status", "Cpus_allowed_list")
+	c.must(err)
+	evict := `find "$0" -type f -exec sync {} \; -exec dd if={} iflag=nocache count=0 status=none \;`
+	c.must(exec.Command("sh", "-c", evict, c.Node(name).Dir).Run())
+	began = time.Now()
+	c.launch(name, []string{"taskset", "-c", cores[strings.LastIndexAny(cores, ",-")+1:]}, []string{"--processors", "2"})
+	c.awaitListening(name)
+	return began
+}
+
+func (c *Cluster) launch(name string, wrapper, flags []string) {
 	c.t.Helper()
 	node := c.Node(name)
 	c.mu.Lock()
@@ -113,7 +144,7 @@ func (c *Cluster) launch(name string, flags []string) {
 		c.t.Fatalf("node %s is running already", name)
 	}
 	c.must(os.MkdirAll(node.Dir, 0o700))
-	started, err := child.Spawn(filepath.Join(node.Dir, logFile), append(node.Command[:len(node.Command):len(node.Command)], flags...))
+	started, err := child.Spawn(filepath.Join(node.Dir, logFile), slices.Concat(wrapper, node.Command, flags))
 	c.must(err)
 	c.running[name] = started
 }

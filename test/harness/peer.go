@@ -2,19 +2,21 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidewater-imaging/varve/internal/block"
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/consensus"
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/meta"
-	"github.com/tidewater-imaging/varve/internal/store"
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -59,7 +61,7 @@ func (c *Cluster) Peer() *Peer {
 	}
 	p.Net = transport.New(transport.Config{
 		ClusterID: status.ClusterID, Self: transport.Peer{Node: strangerID, Incarnation: 1}, Log: quiet,
-		Address: membership.NewAddresses(p.maps).Lookup,
+		Address: membership.NewAddresses(p.maps).Lookup, Dial: AsNode().Dial(nil),
 	})
 	c.t.Cleanup(p.Net.Close)
 	p.meta, p.stores = meta.NewClient(p.Net, p.maps), store.NewClient(p.Net)
@@ -88,6 +90,19 @@ func (p *Peer) Namespace(id uint64) *clusterpb.Namespace {
 		return err
 	})
 	return p.maps.Map().NamespaceByID(id)
+}
+
+// AwaitReplica waits until the peer's map gives a namespace a replica on the node, as Ask needs after a move.
+func (p *Peer) AwaitReplica(namespace uint64, node string) {
+	p.t.Helper()
+	onNode := func(replica uint64) bool { return consensus.ReplicaID(replica).Peer().Node == p.To(node).Node }
+	Eventually(p.t, "the map to show a replica on "+node, func() error {
+		_, err := p.meta.Refresh(p.t.Context())
+		if err == nil && !slices.ContainsFunc(p.Namespace(namespace).Replicas, onNode) {
+			err = errors.New("it shows none")
+		}
+		return err
+	})
 }
 
 // Propose puts a command into a namespace's log.

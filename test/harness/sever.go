@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
 
 // Sever parts some nodes of a tapped cluster from others, both ways, until heal is called or the test ends. Their

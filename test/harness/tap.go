@@ -3,6 +3,7 @@ package harness
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
@@ -10,10 +11,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
 
-// As much of a link's format as a tap must know. internal/transport/frame.go has the rest.
+// As much of a link's format as a tap must know. internal/base/transport/frame.go has the rest.
 const (
 	linkRequest      = "GET /peer/link "
 	frameHeaderBytes = 22
@@ -40,18 +41,18 @@ func (c *Cluster) Tap() {
 		c.must(err)
 		c.t.Cleanup(func() { _ = listener.Close() })
 		hidden := loopback(port + i)
-		go (&tap{traps: &c.traps, names: names, node: node.Name, address: hidden}).serve(listener)
+		go (&tap{traps: &c.traps, names: names, node: node.Name, address: hidden}).serve(AsNode().Port(nil).Listener(listener))
 		nodes[i].Command = append(slices.Clone(node.Command), "--listen", hidden, "--advertise", node.Address())
-		nodes[i].Endpoint, nodes[i].Metrics = "http://"+hidden, "http://"+hidden+"/metrics"
+		nodes[i].Endpoint, nodes[i].Metrics = "https://"+hidden, "http://"+hidden+"/metrics"
 	}
 	c.mu.Lock()
 	c.nodes = nodes
 	c.mu.Unlock()
 	c.Restart(c.Names()...)
-	c.AwaitMap()
+	c.AwaitRecovery()
 }
 
-// tap stands before one node. Its connections end when the processes at their ends do.
+// tap stands before one node, and holds the token, so it reads through TLS. Its connections end when the processes at their ends do.
 type tap struct {
 	traps *traps
 	// names has the nodes' names by their addresses in the map.
@@ -71,7 +72,7 @@ func (t *tap) serve(listener net.Listener) {
 
 func (t *tap) relay(caller net.Conn) {
 	defer caller.Close()
-	node, err := net.Dial("tcp", t.address)
+	node, err := AsNode().Dial(nil)(context.Background(), t.address)
 	if err != nil {
 		return
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
 
 // Message is what one node said to another in a tapped cluster.

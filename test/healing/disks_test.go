@@ -13,9 +13,6 @@ import (
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
-// The values of the metric varve_start_standing.
-const startPending, startProven, startUnproven = 0, 1, 2
-
 // diskScene is a cluster with one namespace, whose file "head" is overwritten by every commit.
 type diskScene struct {
 	*harness.Cluster
@@ -136,18 +133,6 @@ func (s *diskScene) incarnation(status client.Status, name string) uint32 {
 	return status.Nodes[slices.IndexFunc(status.Nodes, func(n client.Node) bool { return n.Name == name })].Incarnation
 }
 
-func (s *diskScene) expectStanding(name string, want float64) {
-	s.t.Helper()
-	harness.Eventually(s.t, name+" to have heard from its witnesses", func() error {
-		if got := s.NodeMetric(name, "varve_start_standing"); got == startPending {
-			return fmt.Errorf("its start is pending")
-		} else if got != want {
-			s.t.Fatalf("the standing of %s is %v, want %v", name, got, want)
-		}
-		return nil
-	})
-}
-
 // expectWhole waits until every shard that a row names is there, and reads every file.
 func (s *diskScene) expectWhole() {
 	s.t.Helper()
@@ -202,7 +187,6 @@ func oldDisks() map[string]oldDisk {
 func (s *diskScene) expectBack(name string, disk oldDisk, before client.Status) {
 	s.t.Helper()
 	if !disk.renews {
-		s.expectStanding(name, startUnproven)
 		return
 	}
 	s.awaitStatus("to have a new incarnation of "+name, func(now client.Status) bool {
@@ -280,26 +264,29 @@ func TestAClusterThatStoppedCleanlyWaitsForAVoterThatNeverReturnsUntilItIsRemove
 	s.Restart(s.Names(gone)...)
 	s.expectRefusing(s.Names(gone)[0])
 	s.awaitWaiting("tiles for " + gone)
-	s.awaitWaiting("since a clean stop")
+	s.awaitWaiting("may be older than it looks")
 	s.Varve("node", "rm", gone).OK(t)
 	s.expectServing()
 	s.awaitStatus("to have a root again", func(status client.Status) bool { return status.RootLeader != "" })
 }
 
-func TestWithAVoterAwayACleanRestartGoesOnAndACrashWaitsUntilItIsRemoved(t *testing.T) {
+func TestWithAVoterAwayARestartWaitsUntilItReturnsOrIsRemoved(t *testing.T) {
 	s := newDiskScene(t)
 	replicas := s.replicas()
 	away, restarted := replicas[0], replicas[1]
-	s.Kill(away)
-	s.Stop(restarted)
-	s.Restart(restarted)
-	s.expectStanding(restarted, startProven)
+	waitAfter := func(end func(...string)) {
+		s.Kill(away)
+		end(restarted)
+		s.Restart(restarted)
+		s.expectRefusing(replicas[1:]...)
+		s.awaitWaiting("tiles for " + away)
+	}
+	waitAfter(s.Stop)
+	s.Restart(away)
 	s.expectServing()
 
-	s.Kill(restarted)
-	s.Restart(restarted)
-	s.expectRefusing(replicas[1:]...)
-	s.awaitWaiting("tiles for " + away)
+	s.replicas()
+	waitAfter(s.Kill)
 	s.Varve("node", "rm", away).OK(t)
 	s.expectServing()
 }

@@ -11,9 +11,10 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/cluster"
-	"github.com/tidewater-imaging/varve/internal/consensus"
-	"github.com/tidewater-imaging/varve/internal/tables"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/test/harness"
@@ -86,11 +87,11 @@ func (v *vandal) awaitSound(gone ...consensus.ReplicaID) {
 	v.t.Helper()
 	harness.Eventually(v.t, "sound groups", func() error {
 		m := v.freshMap()
-		for group, seating := range m.Seatings {
-			unsound := func(seat *clusterpb.Seat) bool {
-				return seat.Stage != cluster.Voter || seat.Lost || group == v.group && slices.Contains(gone, consensus.ReplicaID(seat.Replica))
+		for group, seating := range m.ReplicaSets {
+			unsound := func(seat *clusterpb.Replica) bool {
+				return seat.Stage != cluster.Voter || seat.Lost || group == v.group && slices.Contains(gone, consensus.ReplicaID(seat.Id))
 			}
-			if len(seating.Seats) < 3 || slices.ContainsFunc(seating.Seats, unsound) {
+			if len(seating.Replicas) < 3 || slices.ContainsFunc(seating.Replicas, unsound) {
 				return fmt.Errorf("group %x has %v", group, seating)
 			}
 		}
@@ -218,6 +219,9 @@ func (v *vandal) tamper(name string) {
 
 func TestAReplicaThatDiffersIsReplacedButOnlyOnAMajoritysWord(t *testing.T) {
 	v := newVandal(t, 3)
+	v.Tap()
+	v.api, v.peer = v.Client(), v.Peer()
+	v.awaitSound()
 	odd, seat := v.victim(true)
 	v.tamper(odd)
 	v.awaitSound(seat)
@@ -227,8 +231,20 @@ func TestAReplicaThatDiffersIsReplacedButOnlyOnAMajoritysWord(t *testing.T) {
 
 	odd, seat = v.victim(false)
 	away := v.Names(odd)[0]
-	v.Stop(away)
+	// The third voter must be there for the odd one to recover, but it has no say in a comparison before it goes.
+	digests := v.Hold(t, harness.Requests, func(m harness.Message) bool {
+		return m.Kind == transport.KindConsensus+8 && (m.To == away || m.From == away)
+	})
 	v.tamper(odd)
+	v.AwaitMap()
+	harness.Eventually(t, "the odd one to recover", func() error {
+		if left := v.NodeMetric(odd, "varve_replicas_recovering"); left > 0 {
+			return fmt.Errorf("%v replicas have not", left)
+		}
+		return nil
+	})
+	v.Stop(away)
+	digests.Drop()
 	v.awaitProblem("REPLICAS_DIFFER", "tiles on "+odd)
 	harness.Eventually(t, "a commit, which needs no third store", func() error { return v.put("empty", nil) })
 	v.sizes["empty"] = 0

@@ -94,7 +94,8 @@ func TestLostFilesAreListedByVersionAndHealThroughPutAndSync(t *testing.T) {
 	for path, data := range files {
 		o.must(os.WriteFile(filepath.Join(local, path), data, 0o600))
 	}
-	o.Varve("put", "-r", local, "varve://tiles/").OK(t) // One commit of small files is one pack.
+	// One commit of small files is one pack. With a second gateway it might be hedged, and the late copy would move the blocks.
+	o.Varve("put", "-r", local, "varve://tiles/", "--config", o.ConfigFor("n1")).OK(t)
 	o.Varve("rm", "varve://tiles/by-put").OK(t)
 	holder := o.holders("by-sync")[0]
 	refusal := o.Varve("node", "ok-to-stop", holder)
@@ -135,7 +136,13 @@ func TestLostFilesAreListedByVersionAndHealThroughPutAndSync(t *testing.T) {
 	for path, data := range files {
 		o.must(o.check("v1", path, data))
 	}
-	o.awaitProblem("", "")
+	harness.Eventually(t, "no problem but the single copy", func() error {
+		status, err := o.api.Status(t.Context())
+		if err == nil && (len(status.Problems) != 1 || status.Problems[0].Code != "DATA_UNPROTECTED") {
+			err = fmt.Errorf("the problems are %v", status.Problems)
+		}
+		return err
+	})
 }
 
 func TestOkToStopCountsANodeThatHasJustDied(t *testing.T) {
@@ -144,7 +151,7 @@ func TestOkToStopCountsANodeThatHasJustDied(t *testing.T) {
 	o.must(err)
 	o.awaitOkToStop(ns.Replicas[0])
 	o.Varve("node", "ok-to-stop", "nobody").Fails(t, client.NotFound)
-	o.wantWords(o.Varve("node", "ok-to-stop", ns.Replicas[0], ns.Replicas[1]).Stdout, `"ok": false`, "on probation: ", "place writes: tiles")
+	o.wantWords(o.Varve("node", "ok-to-stop", ns.Replicas[0], ns.Replicas[1]).Stdout, `"ok": false`, "in recovery: ", "place writes: tiles")
 	o.Kill(o.Names(ns.Replicas...)[0])
 	harness.Eventually(t, "a refusal for want of stores", func() error {
 		verdict, err := o.api.OkToStop(t.Context(), ns.Replicas[0])
@@ -187,7 +194,7 @@ func TestANodeThatIsToldToStopHandsOverAndFinishesItsRequests(t *testing.T) {
 		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() { close(begun) }})
 		request, _ := http.NewRequestWithContext(ctx, http.MethodPut, url+"files/tiles/slow", body)
 		request.Header.Set("Expect", "100-continue")
-		answered <- o.statusOK(http.DefaultClient.Do(request))
+		answered <- o.statusOK(harness.HTTP().Do(request))
 	}()
 	select {
 	case <-begun:
@@ -201,7 +208,7 @@ func TestANodeThatIsToldToStopHandsOverAndFinishesItsRequests(t *testing.T) {
 	others := o.Client(o.Names(ns.Leader)...)
 	harness.Eventually(t, "the node to refuse new requests and to hand over", func() error {
 		now, err := others.GetNamespace(t.Context(), "tiles")
-		if o.statusOK(http.Post(url+"ListNodes", "application/json", nil)) == nil || now.Leader == ns.Leader {
+		if o.statusOK(harness.HTTP().Post(url+"ListNodes", "application/json", nil)) == nil || now.Leader == ns.Leader {
 			return fmt.Errorf("it still serves or leads; the leader is %s", now.Leader)
 		}
 		return err
@@ -265,4 +272,5 @@ func TestAFullClusterRefusesWritesButReadsDeletesAndCollects(t *testing.T) {
 	})
 	restart()
 	harness.Eventually(t, "writes to be taken again", func() error { return o.put("taken", o.content("taken", 1000)) })
+	o.awaitProblem("", "")
 }

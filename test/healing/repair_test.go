@@ -48,7 +48,7 @@ func (s repairScene) awaitCleanAudit() {
 	}
 }
 
-func (s repairScene) awaitFirstGrafts() {
+func (s repairScene) awaitFirstReplacements() {
 	s.t.Helper()
 	harness.Eventually(s.t, "shards to be repaired", func() error {
 		if s.Metric("varve_repaired_shards_total") == 0 {
@@ -72,7 +72,7 @@ func TestRepairGoesOnWhenItsLeaderDiesAndEndsWithEveryShardInPlace(t *testing.T)
 	s := newRepairScene(t, 12, 300, "--repair-after", "1s", "--repair-budget", "512KiB")
 	first := s.holders("large")[0]
 	s.Kill(first)
-	s.awaitFirstGrafts()
+	s.awaitFirstReplacements()
 	leader := s.namespace().Leader
 	s.Kill(leader)
 	s.awaitCleanAudit()

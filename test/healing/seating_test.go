@@ -2,7 +2,6 @@ package healing
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -117,23 +116,14 @@ func (s *seatScene) awaitWhole() {
 }
 
 func (s *seatScene) even() error {
-	counts, err := s.seats()
-	if err != nil {
+	if _, err := s.seats(); err != nil {
 		return err
 	}
-	var leads []float64
-	for _, name := range s.Running() {
-		leads = append(leads, s.NodeMetric(name, "varve_namespaces_led"))
-	}
-	replicas := slices.Collect(maps.Values(counts))
-	if len(replicas) < len(leads) || slices.Max(replicas)-slices.Min(replicas) > 2 || slices.Min(leads) == 0 || slices.Max(leads)-slices.Min(leads) > 3 {
-		return fmt.Errorf("the nodes have %v replicas, and lead %v", counts, leads)
-	}
-	return nil
+	return s.CheckHomes(len(s.Running())/3, 0)
 }
 
 func TestADeadNodesReplicasAreReplacedAndItGetsItsShareBackWithNoFailedCall(t *testing.T) {
-	s := newSeatScene(t, 8, 24)
+	s := newSeatScene(t, 9, 24)
 	finish := s.keepCommitting()
 	status, err := s.c.Status(t.Context())
 	s.must(err)

@@ -98,33 +98,25 @@ func TestScaleTwoHundredNamespacesLeaveADeadNodeAndSpreadBackOntoIt(t *testing.T
 		_, err := c.CreateNamespace(t.Context(), names[i], client.CreateOptions{})
 		must(t, err)
 	}
-	spread := func(metric string, sum, gap float64) error {
-		var counts []float64
-		for _, name := range cluster.Running() {
-			counts = append(counts, cluster.NodeMetric(name, metric))
-			sum -= counts[len(counts)-1]
-		}
-		if sum != 0 || slices.Max(counts)-slices.Min(counts) > gap {
-			return fmt.Errorf("%s is %v", metric, counts)
-		}
-		return nil
-	}
-	measure := func(what string) {
+	measure := func(what string, shared int) {
 		began, moves, handOvers := time.Now(), cluster.Metric("varve_replicas_promoted_total"), cluster.Metric("varve_hand_overs_total")
-		harness.Eventually(t, "even replicas", func() error { return spread("varve_replicas", 605, 2) })
-		replicas := time.Since(began)
-		harness.Eventually(t, "even leaders", func() error { return spread("varve_namespaces_led", 200, 2) })
-		t.Logf("%s: replicas were even after %v and leaders after %v, by %v moves and %v hand-overs", what,
-			replicas.Round(time.Millisecond), time.Since(began).Round(time.Millisecond),
+		harness.Eventually(t, "even homes", func() error {
+			if held := cluster.Metric("varve_replicas"); held != 605 {
+				return fmt.Errorf("there are %v replicas", held)
+			}
+			return cluster.CheckHomes(4, shared)
+		})
+		t.Logf("%s: the homes were even after %v, by %v moves and %v hand-overs", what,
+			time.Since(began).Round(time.Millisecond),
 			cluster.Metric("varve_replicas_promoted_total")-moves, cluster.Metric("varve_hand_overs_total")-handOvers)
 	}
-	measure("made")
+	measure("made", 0)
 	finish := keepWriting(t, c, names, time.Second, 1)
 	cluster.Kill("n2")
-	measure("killed")
+	measure("killed", 1)
 	finish()
 	finish = keepWriting(t, c, names, time.Second, 1)
 	cluster.Restart("n2")
-	measure("restarted")
+	measure("restarted", 0)
 	finish()
 }

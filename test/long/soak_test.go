@@ -57,7 +57,7 @@ func TestSoakLeavesDisksLogsAndMemoryFlat(t *testing.T) {
 	})
 	loading.Go(func() error {
 		defer stopSampling()
-		return play(ctx, client.Config{Endpoints: cluster.Endpoints()}, churns)
+		return play(ctx, cluster.Config(), churns)
 	})
 	must(t, loading.Wait())
 

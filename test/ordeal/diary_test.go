@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -189,13 +189,13 @@ func (d *diary) seats() (seats []seat, err error) {
 	if err != nil {
 		return nil, err
 	}
-	seating := m.Seating(d.ns.ID)
-	for _, s := range seating.Seats {
-		node := m.Current(consensus.ReplicaID(s.Replica).Peer())
-		if node == nil || s.Lost || s.Stage != clusterpb.Stage_STAGE_VOTER || len(seating.Seats) != int(seating.Size) {
+	seating := m.ReplicaSet(d.ns.ID)
+	for _, s := range seating.Replicas {
+		node := m.Current(consensus.ReplicaID(s.Id).Peer())
+		if node == nil || s.Lost || s.Stage != clusterpb.Stage_STAGE_VOTER || len(seating.Replicas) != int(seating.Size) {
 			return nil, fmt.Errorf("the seats of %s are %v", d.ns.Name, seating)
 		}
-		seats = append(seats, seat{s.Replica, node.Name})
+		seats = append(seats, seat{s.Id, node.Name})
 	}
 	return seats, nil
 }

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/membership"
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -173,7 +173,7 @@ func (r *relapse) forget() (missed error) {
 }
 
 func isWitness(m harness.Message) bool {
-	return m.Kind >= transport.KindWitness && m.Kind < transport.KindSeating
+	return m.Kind >= transport.KindWitness && m.Kind < transport.KindReplicas
 }
 
 // lags says why the laggard is not known to lack the newest commits. It must answer for an older one, or its silence
@@ -255,7 +255,7 @@ func TestAWipedFirstNodeFoundsNoSecondCluster(t *testing.T) {
 	status, err := d.c.Status(t.Context())
 	must(t, err)
 	first := cluster.Names()[0]
-	alone := cluster.ClientWith(client.Config{Endpoints: cluster.Endpoints(first), RetryBudget: 2 * time.Second})
+	alone := cluster.ClientWith(client.Config{Endpoints: cluster.Endpoints(first), Transport: harness.HTTP().Transport, RetryBudget: 2 * time.Second})
 	// A boot script may well run init after every start.
 	wantNoOther := func() {
 		if id, err := alone.Init(t.Context(), client.InitOptions{}); err == nil && id != status.ClusterID {
@@ -293,6 +293,5 @@ func TestAWipedFirstNodeFoundsNoSecondCluster(t *testing.T) {
 	cluster.Restart(first)
 	wantNoOther()
 	cluster.Restart(cluster.Names(first)...)
-	cluster.GiveUpIfAwaited(first)
 	wantSame()
 }

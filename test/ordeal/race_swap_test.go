@@ -21,7 +21,7 @@ func TestALayoutIsSwappedWhileItsBlockIsCollectedReferencedAgainOrRead(t *testin
 	stage := newStage(t)
 	load := startLoad(t, stage.Cluster, 20*time.Second)
 	var races sync.WaitGroup
-	for name, w := range map[string]work{"a graft": repairOfAReportedShard(), "a re-coding": recoding()} {
+	for name, w := range map[string]work{"a replacement": repairOfAReportedShard(), "a re-coding": recoding()} {
 		for what, other := range map[string]func(*race, *harness.Trap) error{
 			"the whole pack is collected":                packIsCollected,
 			"one of its blocks is collected":             blockIsCollected,
@@ -38,7 +38,7 @@ func TestALayoutIsSwappedWhileItsBlockIsCollectedReferencedAgainOrRead(t *testin
 		}
 	}
 	races.Go(func() {
-		t.Run("a graft while another shard is reported", func(t *testing.T) { reportAsEachGraftLands(stage.newScene(t, "erasure")) })
+		t.Run("a replacement while another shard is reported", func(t *testing.T) { reportAsEachReplacementLands(stage.newScene(t, "erasure")) })
 	})
 	races.Wait()
 	load.finish()
@@ -125,7 +125,7 @@ func blockIsUploadedMoreStrongly(r *race, receipts *harness.Trap) error {
 // The gateway has looked the block up, and its requests to the stores are held until so many of those shards have been
 // purged that the rest are of no use. It is asked once, in plain HTTP, so that no library tries again for it.
 func blockIsBeingRead(r *race, receipts *harness.Trap) error {
-	// After the first graft the worker has a shard of the pack, so it is given no more of this work, whose reads would be held.
+	// After the first replacement the worker has a shard of the pack, so it is given no more of this work, whose reads would be held.
 	gateway, gone := r.worker, r.before[:min(4, len(r.before))]
 	if slices.Contains(nodesOf(r.before), gateway) {
 		gateway = r.Names(nodesOf(r.before)...)[0]
@@ -160,8 +160,8 @@ func (r *race) readOnce(gateway, path string) error {
 	return cmp.Or(err, unless(bytes.Equal(body, r.files[path]), "it gave %d bytes that are not the file", len(body)))
 }
 
-// Each report follows the last one's graft so closely that the namespace seems to have one faulty pack throughout.
-func reportAsEachGraftLands(s *scene) {
+// Each report follows the last one's replacement so closely that the namespace seems to have one faulty pack throughout.
+func reportAsEachReplacementLands(s *scene) {
 	const reports = 40
 	r := &race{scene: s}
 	s.put("", map[string][]byte{subject: randomBytes(raceFileBytes)})

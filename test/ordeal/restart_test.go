@@ -17,7 +17,7 @@ func TestEachNodeIsKilledAndRestartedInTurnWithNoFailedCall(t *testing.T) {
 	restartInTurn(t, (*harness.Cluster).Kill)
 }
 
-// restartInTurn does just what docs/commands.md says, and waits for nothing else.
+// restartInTurn does just what docs/operating.md says, and waits for nothing else.
 func restartInTurn(t *testing.T, end func(*harness.Cluster, ...string)) {
 	cluster := harness.Start(t, harness.Options{})
 	c := cluster.Client()

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/consensus"
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -67,10 +67,10 @@ func (s *stage) awaitSeated(t *testing.T) {
 	t.Helper()
 	await(t, "every group to be seated", func() error {
 		m, err := s.peer.Map(t.Context())
-		m.Seatings(func(group uint64, seating *clusterpb.Seating) bool {
+		m.ReplicaSets(func(group uint64, seating *clusterpb.ReplicaSet) bool {
 			voters := 0
-			for _, seat := range seating.Seats {
-				node := m.Current(consensus.ReplicaID(seat.Replica).Peer())
+			for _, seat := range seating.Replicas {
+				node := m.Current(consensus.ReplicaID(seat.Id).Peer())
 				if node == nil || seat.Lost || !slices.Contains(s.Running(), node.Name) {
 					err = fmt.Errorf("group %x has a replica that is gone: %v", group, seating)
 				} else if seat.Stage == clusterpb.Stage_STAGE_VOTER {
@@ -173,7 +173,7 @@ func (s *scene) send(method, gateway, route string, body io.Reader) ([]byte, err
 	}
 	request.Header.Set("Content-Type", varvepb.ContentType)
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := harness.HTTP().Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/namespace"
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/repairpb"
@@ -58,7 +58,7 @@ func repairOfAReportedShard() work {
 			if m.Kind != kindBatch || batch.UnmarshalVT(m.Request) != nil || batch.Namespace != id || batch.Rank >= namespace.RankDrain {
 				return nil
 			}
-			return batch.Jobs[0].Shards[0].Graft
+			return batch.Jobs[0].Shards[0].Replacement
 		},
 	}
 }
@@ -81,10 +81,13 @@ func recoding() work {
 		begin:      func(*race) {},
 		ordered: func(m harness.Message, id uint64) *blockpb.PackId {
 			var move upkeeppb.Move
-			if m.Kind != kindMove || move.UnmarshalVT(m.Request) != nil || move.Namespace != id {
+			if m.Kind != kindMove || move.UnmarshalVT(m.Request) != nil {
 				return nil
 			}
-			return move.Loads[0].Id
+			if i := slices.IndexFunc(move.Loads, func(l *upkeeppb.Move_Load) bool { return l.Namespace == id }); i >= 0 {
+				return move.Loads[i].Id
+			}
+			return nil
 		},
 	}
 }

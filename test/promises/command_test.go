@@ -34,7 +34,7 @@ func labCheck(t *testing.T, args ...string) (status int, verdict shortVerdict) {
 func TestACheckOfFiveNodesWithNoFaultIsInconclusiveAndSoIsItsRecord(t *testing.T) {
 	t.Parallel()
 	cluster, dir := harness.Start(t, harness.Options{Nodes: 5}), t.TempDir()
-	status, verdict := labCheck(t, "--endpoints", cluster.Endpoints()[0], "--load", "tiny", "--for", "5s", "--out", dir)
+	status, verdict := labCheck(t, "--config", cluster.ConfigFile(), "--endpoints", cluster.Endpoints()[0], "--load", "tiny", "--for", "5s", "--out", dir)
 	lacksRepair := slices.ContainsFunc(verdict.Lacks, func(lack string) bool { return strings.HasPrefix(lack, check.ShardsRepaired) })
 	if status != 3 || verdict.Outcome != check.Inconclusive || !lacksRepair || verdict.Counts["blocks of 2+2"] == 0 {
 		t.Errorf("it exits %d with %+v", status, verdict)
@@ -85,7 +85,7 @@ func getEnd(t *testing.T, url, ifMatch string) (status int, etag, body string) {
 		if request.Header.Set("Range", "bytes=2-"); ifMatch != "" {
 			request.Header.Set("If-Match", ifMatch)
 		}
-		response, err := http.DefaultClient.Do(request)
+		response, err := harness.HTTP().Do(request)
 		if err != nil {
 			return err
 		}

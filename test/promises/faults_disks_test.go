@@ -34,7 +34,7 @@ func (h *healingRun) returnFromAStoppedImage() {
 	})
 }
 
-// An image of a running node may be too young for its watchers to notice, and then only probation stands in its way.
+// An image of a running node may be too young for its watchers to notice, and then only recovery stands in its way.
 func (h *healingRun) returnFromARunningImage() {
 	h.returnWithout("an image taken while it ran", false, func(node string) func() {
 		h.cluster.Pause(node)

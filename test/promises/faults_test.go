@@ -73,10 +73,7 @@ func (r *run) wipe() {
 		r.cluster.Kill(wiped...)
 		r.cluster.Wipe(wiped...)
 		r.cluster.Restart(append([]string{behind}, wiped...)...)
-	}, func(...string) {
-		r.cluster.Resume(ahead)
-		r.cluster.GiveUp(wiped...)
-	})
+	}, func(...string) { r.cluster.Resume(ahead) })
 }
 
 // outage keeps the nodes out for at least the time given, and until the probes have their answers.
@@ -182,8 +179,9 @@ func (r *run) probe(fault check.Fault) {
 				doors = append(doors, r.Direct(rec.Replicas[left]))
 			}
 		} else if fault.WithCrashed().TakesMajority(rec.Replicas) {
-			// The voter that crashed waits for a wiped one, until an operator gives that up.
-			doors, expect = []check.Door{hasty}, check.ExpectRefusal
+			// The voter that crashed waits for a wiped one until the root has admitted that, and the root may itself
+			// be waiting for the paused one. Once that is back the group must go on, with no operator.
+			doors, expect = []check.Door{hasty}, ""
 		}
 		var probes sync.WaitGroup
 		probes.Go(func() { rec.Probe(ctx, expect, doors...) })

@@ -78,14 +78,17 @@ func floorsOf(record *check.Record) check.Floors {
 		"in doubt, applied": 20, "in doubt, not applied": 20, "settled as failed": 20,
 		"replays by key": 20, "replays by request ID": 20, "stolen keys": 10,
 		"answered unavailable": 20, "answered unknown": 5, "probes for refusal": 8, "faults": 11, "new leaders": 3,
+		"S3 writes": 100, "S3 reads": 100, "S3 lists": 30, "S3 conflicts": 5,
 	}
 	for what, least := range map[string]int{
 		"versions": 1000, "versions expired under load": 800, "reads of what had expired": 100, "MiB erased under load": 20, "new leaders": 3,
 		"transactions committed": 50, "transactions committed across a fault": 2, "transactions that lost": 10, "transactions expired": 3,
+		"conflicts resolved": 10, "branches merged": 10,
 		"transactions abandoned": 5, "transactions aborted": 5, "transactions' commits in doubt": 3, "reads in transactions": 300,
 		"large commits": 5, "large transactions": 2, "large listings": 20, "skipped uploads": 30, "answered " + check.CodeSendBytes: 10,
 		"snapshots removed": 5, "reads of snapshots long expired": 100, "reads of holds long expired": 100, "diffs": 30, "logs": 30,
 		"namespaces at rest": 2, "shards erased during faults": 2000, "faults during which shards were erased": 6,
+		"S3 writes": 20, "S3 reads": 20, "S3 lists": 10,
 	} {
 		floors[check.Expiring+what] = least
 	}

@@ -38,7 +38,7 @@ func startRun(t *testing.T, seed uint64, options harness.Options) *run {
 
 func runOn(t *testing.T, seed uint64, cluster *harness.Cluster) *run {
 	r := &run{t: t, cluster: cluster, random: rand.New(rand.NewPCG(seed, 0)), stopLoad: func() {}}
-	config := check.Config{Seed: seed, Scripted: true, Load: check.Load{Copies: 3, Stripe: client.Stripe{Data: 6, Parity: 3}, Namespaces: []check.NamespaceLoad{
+	config := check.Config{Seed: seed, Scripted: true, Credentials: cluster.Config(), Load: check.Load{Copies: 3, Stripe: client.Stripe{Data: 6, Parity: 3}, Namespaces: []check.NamespaceLoad{
 		{Name: "busy", Protection: "auto"},
 		{Name: "striped", Protection: "erasure"},
 		{Name: "copied", Protection: "replicated"},
@@ -69,11 +69,11 @@ func (r *run) startLoad(jobs int) {
 	r.stopLoad = r.startJobs(func(i int) check.Jobs {
 		switch {
 		case i == 0:
-			return check.Jobs{Plain: 3 * jobs}
+			return check.Jobs{Plain: 3 * jobs, S3: 3}
 		case i < lasting:
-			return check.Jobs{Plain: jobs}
+			return check.Jobs{Plain: jobs, S3: 2}
 		}
-		return check.Jobs{Plain: jobs / 2, Transactions: jobs / 2, Pins: 4, Sheaves: 3}
+		return check.Jobs{Plain: jobs / 2, Transactions: jobs / 2, Pins: 4, Sheaves: 3, S3: 1}
 	})
 }
 

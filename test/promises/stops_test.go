@@ -38,7 +38,6 @@ func TestPromisesHoldWhileNodesStopCleanly(t *testing.T) {
 	defer stopWatching()
 	time.Sleep(calm)
 	var old relapse
-	// The wipe comes before any crash, since a node that has crashed need not be believed about a lost voter.
 	for _, fault := range []func(){h.stopAllAndWipe, h.restartBesideAnAbsentVoter, h.stopAllAndRemove, func() { old = h.stopAllAndReturnLate() }} {
 		// After a fault that did not heal, another would go beyond what is promised.
 		if !t.Failed() {
@@ -62,7 +61,7 @@ func TestPromisesHoldWhileNodesStopCleanly(t *testing.T) {
 
 // stopFloors asks only for what the run's steps bring about for certain, or many times over.
 func stopFloors() check.Floors {
-	return check.Floors{"versions": 100, "fresh reads": 100, "faults": 5, "faults healed": 4, "waits named": 2, "probes for refusal": 24}
+	return check.Floors{"versions": 100, "fresh reads": 100, "faults": 5, "faults healed": 4, "waits named": 3, "probes for refusal": 24}
 }
 
 // syncClocks keeps the IDs of single attempts from drifting into the future, since logged time stands still while a group waits.
@@ -75,16 +74,20 @@ func (h *healingRun) syncClocks() {
 	}
 }
 
-// restartBesideAnAbsentVoter leaves a group with no majority but the one that a proven start gives it.
+// restartBesideAnAbsentVoter has a group wait for the voter that is away, since the other may have an old disk.
 func (h *healingRun) restartBesideAnAbsentVoter() {
 	nodes := h.shuffled(h.leaderFirst(h.trio()))
 	absent, restarted := nodes[0], nodes[1]
-	h.harm(check.Fault{Kind: "stop and start " + restarted + " beside a voter that is away", Nodes: nodes[:1]}, func(fault *check.Fault) {
+	planned := check.Fault{
+		Kind: "stop and start " + restarted + " beside a voter that is away", Nodes: nodes[:1], Crashed: restarted, Awaited: absent, Harm: &check.Harm{Waits: true},
+	}
+	h.harm(planned, func(fault *check.Fault) {
 		h.cluster.Kill(absent)
-		h.probe(*fault)
+		h.probe(check.Fault{Nodes: fault.Nodes})
 		h.cluster.Stop(restarted)
 		h.cluster.Restart(restarted)
-		h.hold(fault, 0)
+		h.hold(fault, oldDiskOutage)
+		h.holdUntilNamed(fault, absent)
 		h.cluster.Restart(absent)
 	})
 }
@@ -134,7 +137,7 @@ func (h *healingRun) stopAllAndReturnLate() relapse {
 }
 
 // stopAllAndGoBack puts two voters of three back to their images, and cuts off the only one that has the newest commits.
-// At first the two reach only each other, and then also their watchers and witnesses. That is more than a group can lose, so
+// At first the two reach only each other, and then also their watchers. That is more than a group can lose, so
 // it comes after the read-back, and nothing is required but that the group gives no answer.
 func (h *healingRun) stopAllAndGoBack(old relapse, newest string, jobs int) {
 	restored, holder := old.voters[:2], old.voters[2]

@@ -46,6 +46,7 @@ func newLossy(t *testing.T) *lossy {
 		target, err := url.Parse(l.cluster.Node(gateway).Endpoint)
 		must(t, err)
 		proxy := &httputil.ReverseProxy{
+			Transport:      harness.Keyless(),
 			Rewrite:        func(r *httputil.ProxyRequest) { r.SetURL(target) },
 			ModifyResponse: func(r *http.Response) error { return l.inspect(t, gateway, r) },
 			ErrorHandler:   func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },

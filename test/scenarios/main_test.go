@@ -10,8 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/transport"
-	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
@@ -60,21 +59,9 @@ func unless(ok bool, format string, args ...any) error {
 	return fmt.Errorf(format, args...)
 }
 
-// tapped is a scene in which traps can be set. That takes a restart, after which even a new namespace's replicas may be
-// on probation. It returns once all have been made and none is, or the first fault could make the group wait (rule 8).
 func tapped(t *testing.T, nodes int, options client.CreateOptions, flags ...string) *scene.Scene {
 	t.Helper()
-	cluster := scene.Start(t, nodes, scene.Hasty(flags...)...)
-	cluster.Tap()
-	s := scene.On(t, cluster, options)
-	for _, replica := range s.Tiles.Replicas {
-		harness.Eventually(t, replica+" to serve", func() error {
-			_, err := s.Peer.Ask(replica, s.Tiles.ID, &pb.Query{Ref: client.VersionRef(0), Op: &pb.Query_List{List: &pb.List{}}})
-			return err
-		})
-	}
-	scene.Revive(t, cluster)
-	return s
+	return scene.Tapped(t, nodes, options, scene.Hasty(flags...)...)
 }
 
 func awaitCaught(t *testing.T, trap *harness.Trap, what string) {

@@ -207,16 +207,11 @@ func AwaitServing(t *testing.T, c *client.Client, namespace string) {
 	})
 }
 
-// Revive restarts nodes, and returns once their replicas count again. Until then a group may have to wait for any
-// other that fails (rule 8).
+// Revive restarts nodes, and returns once their replicas count again.
 func Revive(t *testing.T, cluster *harness.Cluster, names ...string) {
 	t.Helper()
 	cluster.Restart(names...)
-	cluster.AwaitMap()
-	harness.Eventually(t, "probation to end", func() error {
-		left := cluster.Metric("varve_replicas_on_probation")
-		return unless(left == 0, "%v replicas are on it", left)
-	})
+	cluster.AwaitRecovery()
 }
 
 func Without(names []string, gone ...string) []string {

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"net"
@@ -43,9 +45,9 @@ func Send(t *testing.T, method, url string, body []byte, headers ...string) Repl
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	transport := &http.Transport{}
-	defer transport.CloseIdleConnections()
-	response, err := transport.RoundTrip(request)
+	own := harness.HTTP()
+	defer own.CloseIdleConnections()
+	response, err := own.Transport.RoundTrip(request)
 	if err != nil {
 		return Reply{Err: err}
 	}
@@ -160,14 +162,32 @@ func (b PublishBody) Commit() PublishBody {
 	return b.Part(&varvepb.PublishPart{Part: &varvepb.PublishPart_Commit{Commit: &varvepb.CommitOptions{}}})
 }
 
-// SendRaw writes bytes to a node, for what no HTTP client would send.
-func SendRaw(t *testing.T, node harness.Node, request []byte) *net.TCPConn {
+// RawConn is a connection that can stop sending and still listen.
+type RawConn interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// SendRaw writes bytes to a node, for what no HTTP client would send. They come from a node if they are for /peer/,
+// and otherwise with the admin's key, if they get as far as headers.
+func SendRaw(t *testing.T, node harness.Node, request []byte) RawConn {
 	t.Helper()
-	conn, err := net.DialTimeout("tcp", node.Address(), AnswerBound)
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	if line, rest, whole := bytes.Cut(request, []byte(" HTTP/1.1\r\n")); whole && bytes.Contains(line, []byte(" /peer/")) {
+		dial = harness.AsNode().Dial(nil)
+	} else if admin := harness.Admin(); whole {
+		key := base64.StdEncoding.EncodeToString([]byte(admin.AccessKey + ":" + admin.SecretKey))
+		request = fmt.Appendf(nil, "%s HTTP/1.1\r\nAuthorization: Basic %s\r\n%s", line, key, rest)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), AnswerBound)
+	defer cancel()
+	conn, err := dial(ctx, node.Address())
 	must(t, err)
 	must(t, conn.SetDeadline(time.Now().Add(AnswerBound)))
 	_, _ = conn.Write(request) // The node may hang up before it has read all of it.
-	return conn.(*net.TCPConn)
+	return conn.(RawConn)
 }
 
 // AwaitReply reads one reply, and closes the connection.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/client"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
@@ -51,6 +52,23 @@ func On(t *testing.T, cluster *harness.Cluster, options client.CreateOptions) *S
 	s := &Scene{Cluster: cluster, T: t, C: cluster.Client(), Peer: cluster.Peer()}
 	s.Tiles = Create(t, s.C, "tiles", options)
 	s.Gateway = append(s.Names(s.Tiles.Replicas...), s.Tiles.Leader)[0]
+	return s
+}
+
+// Tapped is a scene in which traps can be set. That takes a restart, after which even a new namespace's replicas may be
+// in recovery. It returns once all have been made and none is, or the first fault could make the group wait (rule 8).
+func Tapped(t *testing.T, nodes int, options client.CreateOptions, serveArgs ...string) *Scene {
+	t.Helper()
+	cluster := Start(t, nodes, serveArgs...)
+	cluster.Tap()
+	s := On(t, cluster, options)
+	for _, replica := range s.Tiles.Replicas {
+		harness.Eventually(t, replica+" to serve", func() error {
+			_, err := s.Peer.Ask(replica, s.Tiles.ID, &pb.Query{Ref: client.VersionRef(0), Op: &pb.Query_List{List: &pb.List{}}})
+			return err
+		})
+	}
+	s.AwaitRecovery()
 	return s
 }
 

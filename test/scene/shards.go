@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/transport"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 	"github.com/tidewater-imaging/varve/test/harness"
@@ -125,7 +125,7 @@ func (s *Scene) Litter(like harness.Shard) (shards []harness.Shard) {
 
 const kindEraseOrder = transport.KindUpkeep
 
-// OrderErased says what a leader says of garbage.
+// OrderErased says what one replica says of garbage.
 func (s *Scene) OrderErased(shards []harness.Shard) {
 	s.T.Helper()
 	for _, shard := range shards {

@@ -15,16 +15,22 @@ const (
 	firstPort     = 10000
 	portsPerRange = 64
 	portRanges    = 99
+	// There is one range for a large cluster, below the defaults.
+	widePort, widePorts = 8200, 600
 )
 
 // Ports reserves count ports in a row, and returns the first. The reservation is a socket that listens just
 // below them, so other processes see it, and it cannot outlive this one.
 func Ports(count int) (first int, reservation io.Closer, err error) {
-	if count >= portsPerRange {
-		return 0, nil, fmt.Errorf("%d ports can be reserved at once, not %d", portsPerRange-1, count)
+	base, size, ranges := firstPort, portsPerRange, portRanges
+	if count >= size {
+		base, size, ranges = widePort, widePorts, 1
 	}
-	for _, i := range rand.Perm(portRanges) {
-		port := firstPort + i*portsPerRange
+	if count >= size {
+		return 0, nil, fmt.Errorf("%d ports can be reserved at once, not %d", size-1, count)
+	}
+	for _, i := range rand.Perm(ranges) {
+		port := base + i*size
 		guard, err := net.Listen("tcp", Loopback(port))
 		if err != nil {
 			continue

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/lab/simulation"
 	"github.com/tidewater-imaging/varve/lab/simulation/sweep"
 	"github.com/tidewater-imaging/varve/lab/simulation/toolchain"
 )
@@ -64,13 +65,18 @@ func run(t *testing.T, program string, seeds uint64, replays int) map[uint64]swe
 
 func TestSeedsKeepEveryPromiseAndReplay(t *testing.T) {
 	first, traces := run(t, build(t, "", ""), 16, 0), map[string]bool{}
+	var trims, snapshots int
 	for seed, o := range first {
+		trims, snapshots = trims+o.Counts[simulation.LogTrims], snapshots+o.Counts[simulation.LongSnapshots]
 		if o.Failure != "" {
 			t.Errorf("`make simulate FIRST=%d SEEDS=1` fails: %s", seed, o.Failure)
 		} else if traces[o.Trace] {
 			t.Errorf("seed %d has another's trace", seed)
 		}
 		traces[o.Trace] = true
+	}
+	if trims == 0 || snapshots == 0 {
+		t.Errorf("the seeds are too light: %d trims of a log, and %d snapshots of several chunks", trims, snapshots)
 	}
 	// A replay must not depend on where memory lies, or on when garbage is collected. So this program collects it more often.
 	const path, usual = "../simulation.go", "garbageBytes = 256 << 20"
@@ -122,7 +128,7 @@ func TestARunThatDidTooLittleGoesOnForABoundedTimeAndMayStillBeInconclusive(t *t
 }
 
 func TestProcessesStandStillAndHangsCrashesAndStraysAreFailures(t *testing.T) {
-	outcomes := run(t, build(t, "../../../cmd/varve-simulate/seed.go", read(t, "testdata/kernel.go")), 5, 1)
+	outcomes := run(t, build(t, "../varve-simulate/seed.go", read(t, "testdata/kernel.go")), 5, 1)
 	// Ticks and timers so far, after 10 s each of running, a pause, running, and death. A tick waits in its channel during the pause.
 	if got, want := outcomes[1], "1h0m0s [10 0 10 0 22 1 22 1]"; got.Trace != want || got.Failure != "" {
 		t.Errorf("the process showed %q and %q, want %q", got.Trace, got.Failure, want)

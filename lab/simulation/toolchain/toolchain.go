@@ -17,7 +17,7 @@ import (
 	"strings"
 )
 
-const program = "github.com/tidewater-imaging/varve/cmd/varve-simulate"
+const program = "github.com/tidewater-imaging/varve/lab/simulation/varve-simulate"
 
 //go:embed scheduler.go.txt
 var scheduler string

@@ -4,9 +4,6 @@ package varve
 import (
 	"context"
 	"io"
-	"net"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -26,7 +23,7 @@ type Target struct {
 // Abilities implements target.Target.
 func (t Target) Abilities() target.Abilities {
 	return target.Abilities{
-		Name: "varve", Versioned: true, Consecutive: true, Expires: true, Transactions: true, Diffs: true,
+		Name: "varve", Versioned: true, Consecutive: true, Expires: true, Transactions: true, Diffs: true, Adoptable: true,
 		BatchFiles: 1000, BatchBytes: 128 << 20,
 	}
 }
@@ -38,32 +35,19 @@ func (t Target) Metrics(ctx context.Context) (target.Metrics, error) {
 		return target.Metrics{}, err
 	}
 	defer c.Close()
-	status, err := c.Status(ctx)
-	scheme := "http://"
-	if strings.HasPrefix(t.Config.Endpoints[0], "https://") {
-		scheme = "https://"
-	}
+	nodes, err := c.ListNodes(ctx)
 	metrics := target.Metrics{Elections: "varve_elections_total", Overdue: "varve_upkeep_overdue_seconds"}
-	for _, node := range status.Nodes {
-		metrics.URLs = append(metrics.URLs, scheme+node.Address+"/metrics")
+	for _, node := range nodes {
+		metrics.URLs = append(metrics.URLs, "http://"+node.Address+"/metrics")
 	}
 	return metrics, err
 }
 
 // Connect implements target.Target.
 func (t Target) Connect(_ context.Context, maxIdle int) (target.Conn, error) {
-	c, config := &conn{}, t.Config
-	if maxIdle < len(config.Endpoints) {
-		// Left to itself, a client would keep a connection to every gateway that it has ever used.
-		c.limited = &http.Transport{
-			DialContext:           (&net.Dialer{Timeout: 4 * time.Second}).DialContext,
-			DisableCompression:    true,
-			MaxIdleConns:          maxIdle,
-			IdleConnTimeout:       50 * time.Second,
-			ExpectContinueTimeout: time.Hour,
-		}
-		config.Transport = c.limited
-	}
+	c, config := &conn{refused: func(time.Duration) {}}, t.Config
+	config.OnRefusal = func(took time.Duration) { c.refused(took) }
+	config.MaxIdleConnections = maxIdle
 	var err error
 	c.client, err = client.New(config)
 	return c, err
@@ -71,15 +55,12 @@ func (t Target) Connect(_ context.Context, maxIdle int) (target.Conn, error) {
 
 type conn struct {
 	client  *client.Client
-	limited *http.Transport
+	refused func(time.Duration)
 }
 
-func (c *conn) Close() {
-	c.client.Close()
-	if c.limited != nil {
-		c.limited.CloseIdleConnections()
-	}
-}
+func (c *conn) OnRefusal(report func(time.Duration)) { c.refused = report }
+
+func (c *conn) Close() { c.client.Close() }
 
 func (c *conn) Create(ctx context.Context, namespace string, settings target.Settings) error {
 	_, err := c.client.CreateNamespace(ctx, namespace, client.CreateOptions{Settings: client.Settings{
@@ -93,9 +74,11 @@ func (c *conn) Create(ctx context.Context, namespace string, settings target.Set
 	return err
 }
 
-// Warm connects to the namespace's gateway and learns its logged time, which a first write would stop to ask for.
-func (c *conn) Warm(ctx context.Context, namespace string) error {
-	_, err := c.client.GetNamespace(ctx, namespace)
+// Warm learns the namespace's logged time and its gateways, which a first write would stop to ask for, and then connects to one of those.
+func (c *conn) Warm(ctx context.Context, namespace string) (err error) {
+	for i := 0; i < 2 && err == nil; i++ {
+		_, err = c.client.GetNamespace(ctx, namespace)
+	}
 	return err
 }
 
@@ -105,9 +88,8 @@ func (c *conn) Commit(ctx context.Context, commit *target.Commit) (target.Outcom
 	return target.Outcome{Version: outcome.Version, Replayed: outcome.Replayed}, err
 }
 
-// Abandon leaves it to the cluster how long the transaction may idle, as a job would that meant to commit.
 func (c *conn) Abandon(ctx context.Context, commit *target.Commit) error {
-	transaction, err := c.client.Begin(ctx, commit.Namespace, client.BeginOptions{})
+	transaction, err := c.client.Begin(ctx, commit.Namespace, client.BeginOptions{TTL: commit.TTL})
 	if err == nil {
 		_, err = transaction.Publish(ctx, changesOf(commit), client.PublishOptions{Protection: commit.Protection})
 	}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// firstHedgeFactor allows for a handshake, while nothing is known of how long answers take.
+	firstHedgeFactor = 5
+	// A hedge that does not help is earned back by this many attempts, so a slow cluster gets a twentieth more work at most.
+	hedgePrice = 20
+	maxHedges  = 2
+	// processingPatience is for a gateway that has said that it is waiting for others. It may yet be cut off from them.
+	processingPatience = 250 * time.Millisecond
+)
+
+// pace is how long a client's brief attempts take, and whether it may hedge another.
+type pace struct {
+	mu      sync.Mutex
+	typical time.Duration
+	debt    int
+}
+
+func (p *pace) delay(least time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.typical == 0 {
+		return firstHedgeFactor * least
+	}
+	return max(least, 5*p.typical/2)
+}
+
+func (p *pace) note(took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.typical == 0 {
+		p.typical = took
+	}
+	// One answer that waited for an election says little about the next.
+	p.typical += (min(took, 4*p.typical) - p.typical) / 8
+	p.debt = max(p.debt-1, 0)
+}
+
+func (p *pace) spend() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.debt > (maxHedges-1)*hedgePrice {
+		return false
+	}
+	p.debt += hedgePrice
+	return true
+}
+
+func (p *pace) refund() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.debt = max(p.debt-hedgePrice, 0)
+}
+
+// hedge is a second attempt, at another gateway, beside one that is late.
+type hedge[T any] struct {
+	mu sync.Mutex
+	// over is set once the first attempt has ended, and won if this one had a final answer before that.
+	over, won bool
+	// watchdog is nil unless it has begun. The rest may be read once done is closed.
+	watchdog *watchdog
+	done     chan struct{}
+	gateway  int
+	took     time.Duration
+	value    T
+	failure  *failure
+}
+
+// hedged makes an attempt. If the work is brief and the answer late, it makes the same attempt at another gateway too,
+// and takes the first final answer. That is safe for a write, since both bear one request ID. `drop` releases a success that is not needed.
+func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watchdog) (T, *failure), drop func(T)) (T, *failure) {
+	first, r := c.watch(ctx, to), to.of
+	if !r.brief {
+		return attempt(first)
+	}
+	h, delay := &hedge[T]{}, c.pace.delay(c.config.HedgeAfter)
+	first.asksProcessing = delay < processingPatience && c.gateways.listed > 1
+	timer := time.AfterFunc(delay, func() {
+		if c.awaitHedge(first, delay) {
+			h.run(ctx, c, first, attempt)
+		}
+	})
+	value, f := attempt(first)
+	timer.Stop()
+	hedging := h.end(r.final(f))
+	switch {
+	case r.final(f) && !h.won:
+		c.pace.note(time.Since(r.started))
+		if hedging && h.failure == nil && drop != nil {
+			drop(h.value)
+		}
+	case hedging && r.final(h.failure):
+		if f == nil && drop != nil {
+			drop(value)
+		}
+		if h.took < delay { // The trouble is this gateway's, and not the namespace's.
+			c.gateways.avoidLate(r.gateway)
+			c.pace.refund()
+		}
+		r.gateway = h.gateway
+		return h.value, h.failure
+	case hedging:
+		f.doubt = f.doubt || h.failure.doubt
+	}
+	return value, f
+}
+
+// awaitHedge reports whether an attempt that is late by `delay` is to be hedged, and waits until then. A client that
+// has used up its hedges still goes round a gateway that says nothing at all.
+func (c *Client) awaitHedge(first *watchdog, delay time.Duration) bool {
+	if !first.processing.Load() && c.pace.spend() {
+		return true
+	}
+	return first.asksProcessing && sleep(first.ctx, processingPatience-delay) && (!first.processing.Load() || c.pace.spend())
+}
+
+func (h *hedge[T]) run(ctx context.Context, c *Client, first *watchdog, attempt func(*watchdog) (T, *failure)) {
+	if !h.begin(ctx, c, first.of) {
+		return
+	}
+	defer close(h.done)
+	began := time.Now()
+	h.value, h.failure = attempt(h.watchdog)
+	h.took = time.Since(began)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.won = !h.over && first.of.final(h.failure); h.won {
+		first.cancel(errors.New("another gateway answered first"))
+	}
+}
+
+func (h *hedge[T]) begin(ctx context.Context, c *Client, r *retrier) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.over {
+		return false
+	}
+	if h.gateway = r.pick(append(slices.Clip(r.tried), r.gateway)); h.gateway < 0 {
+		return false
+	}
+	h.watchdog, h.done = c.watch(ctx, route{c.gateways.url(h.gateway), r}), make(chan struct{})
+	return true
+}
+
+// end reports whether the hedge had begun, and if so waits for it.
+func (h *hedge[T]) end(callOff bool) bool {
+	h.mu.Lock()
+	h.over = true
+	callOff = callOff && !h.won
+	h.mu.Unlock()
+	if h.watchdog == nil {
+		return false
+	}
+	if callOff {
+		h.watchdog.cancel(nil)
+	}
+	<-h.done
+	return true
+}
+
+// final reports whether an answer holds whatever becomes of another attempt. For a write, only the log's record does (rule 9).
+func (r *retrier) final(f *failure) bool {
+	return f == nil || f.answered && (f.err.Settled || r.reads && !f.passing())
+}

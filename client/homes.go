@@ -1,0 +1,114 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// maxHomes and maxAdded bound the namespaces, and the gateways beyond its config, that a client remembers.
+	maxHomes, maxAdded = 4096, 1024
+	// A client uses one of a home's gateways for each so many operations that it has under way.
+	inFlightPerGateway = 16
+)
+
+// home is the gateways that a reply has named for a namespace. They are few, so that batches form.
+type home struct {
+	header string
+	// count is how many were named, and named holds those that this client may use, in its own order of preference.
+	count int
+	named []int
+	// standby takes the place of one that fails, or is -1.
+	standby int
+}
+
+func (g *gateways) hear(namespace, header string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if old := g.homes[namespace]; old != nil && old.header == header {
+		return
+	}
+	h := &home{header: header, standby: -1}
+	for address := range strings.FieldsSeq(header) {
+		if address, is := strings.CutPrefix(address, varvepb.StandbyMark); is {
+			h.standby = g.find(address)
+			continue
+		}
+		if i := g.find(address); i >= 0 {
+			h.named = append(h.named, i)
+		}
+		h.count++
+	}
+	// With one order for all its namespaces a client needs few connections, and few clients move when a list changes.
+	slices.SortFunc(h.named, func(a, b int) int { return cmp.Compare(mix(g.hashes[b]^g.salt), mix(g.hashes[a]^g.salt)) })
+	if len(g.homes) >= maxHomes {
+		clear(g.homes)
+	}
+	g.homes[namespace] = h
+}
+
+// find returns the gateway at an address, or -1. One that it adds counts as mute until a probe has reached it, since
+// it may be behind a NAT or a proxy, or have a certificate for another name.
+func (g *gateways) find(address string) int {
+	for _, scheme := range []string{"https://", "http://"} {
+		if i := slices.Index(g.hashes, hashString(scheme+address)); i >= 0 {
+			return i
+		}
+	}
+	if u, err := url.Parse("https://" + address); err != nil || u.Host != address || !g.mayAdd || len(g.urls) >= g.listed+maxAdded {
+		return -1
+	}
+	g.urls, g.hashes = append(g.urls, "https://"+address), append(g.hashes, hashString("https://"+address))
+	g.avoided[len(g.urls)-1] = avoidance{mute: true}
+	return len(g.urls) - 1
+}
+
+// pickFor is pick for a namespace's small operations.
+func (g *gateways) pickFor(namespace string, tried []int) int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	h := g.homes[namespace]
+	if h == nil {
+		return g.pickListed(g.salt, 0, tried)
+	}
+	g.probeMute()
+	usable := func(i int) bool {
+		g.scout(i)
+		return i >= 0 && g.usable(i, tried)
+	}
+	if len(h.named) > 0 {
+		if own := h.named[rand.IntN(min(1+int(g.inFlight.Load())/inFlightPerGateway, len(h.named)))]; usable(own) {
+			return own
+		}
+	}
+	if usable(h.standby) {
+		return h.standby
+	}
+	if i := slices.IndexFunc(h.named, usable); i >= 0 {
+		return h.named[i]
+	}
+	// Clients that cannot use the home's gateways agree on as many of their own.
+	return g.pickListed(hashString(h.header), int(g.salt%uint64(max(min(h.count, g.listed), 1))), tried)
+}
+
+// scout probes, in the background, a gateway that is not listed and is due. It does one at a time.
+func (g *gateways) scout(i int) {
+	if old, now := g.avoided[i], time.Now(); i >= g.listed && old.mute && !g.scouting && !now.Before(old.until) {
+		g.scouting = true
+		g.extend(i, now, true)
+		go func() {
+			if g.probe(g.url(i)) {
+				g.trust(i)
+			}
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.scouting = false
+		}()
+	}
+}

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// Right is what a key may do in one namespace. Each includes those before it.
+type Right string
+
+const (
+	// NoRight takes a right away, in UpdateKey.
+	NoRight Right = "none"
+	// ReadRight is for files, listings and history.
+	ReadRight Right = "read"
+	// WriteRight is for commits, transactions and new snapshots.
+	WriteRight Right = "write"
+	// AdminRight is for creating, configuring and deleting the namespace, and for deleting its snapshots.
+	AdminRight Right = "admin"
+)
+
+// Key is an access key.
+type Key struct {
+	Name      string `json:"name"`
+	AccessKey string `json:"access_key"`
+	// SecretKey is told only by CreateKey.
+	SecretKey string `json:"secret_key,omitempty"`
+	KeyOptions
+}
+
+// KeyOptions say what a key may do.
+type KeyOptions struct {
+	// Admin may do anything: in every namespace, to nodes, and to keys.
+	Admin bool `json:"admin"`
+	// Rights are by namespace. One may be given before its namespace exists, and ends when that is deleted.
+	Rights map[string]Right `json:"rights"`
+}
+
+// CreateKey makes a key, which works on every gateway from then on. Like all that follow, it needs an admin's.
+func (c *Client) CreateKey(ctx context.Context, name string, options KeyOptions) (Key, error) {
+	grants, err := encodeRights(options.Rights)
+	if err != nil {
+		return Key{}, err
+	}
+	if err := names.CheckKey(name); err != nil {
+		return Key{}, err
+	}
+	in := &varvepb.CreateKeyRequest{Name: name, Admin: options.Admin, Grants: grants, Nonce: make([]byte, 16)}
+	_, _ = rand.Read(in.Nonce) // It never fails.
+	return c.changeKey(ctx, "CreateKey", in, "if the key is listed, revoke it; then create it again")
+}
+
+// UpdateKey changes a key's rights in the namespaces that are given, and leaves the others.
+func (c *Client) UpdateKey(ctx context.Context, name string, rights map[string]Right) (Key, error) {
+	grants, err := encodeRights(rights)
+	if err != nil {
+		return Key{}, err
+	}
+	return c.changeKey(ctx, "UpdateKey", &varvepb.UpdateKeyRequest{Name: name, Grants: grants}, "it is safe to set the same rights again")
+}
+
+// RevokeKey ends a key for good, within 10 seconds on every gateway that can reach the root group.
+func (c *Client) RevokeKey(ctx context.Context, name string) error {
+	keys, err := c.ListKeys(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(keys, func(key Key) bool { return key.Name == name })
+	if i < 0 {
+		return errs.New(NotFound, "there is no key %.80q", name)
+	}
+	// By its access key, so that a late retry cannot revoke a successor of the same name.
+	_, err = c.changeKey(ctx, "RevokeKey", &varvepb.RevokeKeyRequest{AccessKey: keys[i].AccessKey}, "see whether the key is still listed, and revoke it again if so")
+	return err
+}
+
+func (c *Client) changeKey(ctx context.Context, method string, in request, advice string) (Key, error) {
+	var out varvepb.Key
+	if err := c.change(ctx, method, in, &out, advice); err != nil {
+		return Key{}, err
+	}
+	return decodeKey(&out), nil
+}
+
+// ListKeys returns the keys that are not revoked, without their secrets.
+func (c *Client) ListKeys(ctx context.Context) ([]Key, error) {
+	var out varvepb.ListKeysResponse
+	if err := c.query(ctx, c.anywhere(), "ListKeys", &varvepb.ListKeysRequest{}, &out); err != nil {
+		return nil, err
+	}
+	keys := make([]Key, len(out.Keys))
+	for i, key := range out.Keys {
+		keys[i] = decodeKey(key)
+	}
+	return keys, nil
+}
+
+// SetPublic opens a namespace to anonymous readers, or closes it again. It needs the admin right there.
+func (c *Client) SetPublic(ctx context.Context, namespace string, public bool) error {
+	if err := names.CheckNamespace(namespace); err != nil {
+		return err
+	}
+	return c.change(ctx, "SetPublic", &varvepb.SetPublicRequest{Namespace: namespace, Public: public}, &varvepb.SetPublicResponse{}, "it is safe to ask again")
+}
+
+func encodeRights(rights map[string]Right) (grants []*varvepb.Grant, err error) {
+	for _, namespace := range slices.Sorted(maps.Keys(rights)) {
+		if err := names.CheckNamespace(namespace); err != nil {
+			return nil, err
+		}
+		right, known := varvepb.Right_value[strings.ToUpper(string(rights[namespace]))]
+		if !known {
+			return nil, invalid("%.20q is none of the rights read, write, admin and none", rights[namespace])
+		}
+		grants = append(grants, &varvepb.Grant{Namespace: namespace, Right: varvepb.Right(right)})
+	}
+	return grants, nil
+}
+
+func decodeKey(in *varvepb.Key) Key {
+	key := Key{Name: in.Name, AccessKey: in.AccessKey, SecretKey: in.SecretKey, KeyOptions: KeyOptions{Admin: in.Admin, Rights: map[string]Right{}}}
+	for _, grant := range in.Grants {
+		key.Rights[grant.Namespace] = Right(strings.ToLower(grant.Right.String()))
+	}
+	return key
+}

@@ -1,0 +1,77 @@
+// Package errs owns Varve's one error type and its codes. An error keeps its code from the layer that
+// raised it, across every link, to the exit status of the command line.
+package errs
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// Error says what happened, and by its code whether anything was applied.
+type Error = varvepb.Error
+
+// Every code but Unknown promises that the attempt applied nothing.
+const (
+	Invalid     = "invalid"
+	Conflict    = "conflict"
+	NotFound    = "not_found"
+	Unavailable = "unavailable"
+	Overloaded  = "overloaded"
+	Full        = "full"
+	Unknown     = "unknown"
+	Denied      = "denied"
+	Damaged     = "damaged"
+)
+
+// New returns an error with the given code. A refusal gets the usual time to retry for its kind.
+func New(code, format string, args ...any) *Error {
+	return &Error{
+		Code:         code,
+		Message:      fmt.Sprintf(format, args...),
+		RetryAfterMs: uint32(retryAfter(code).Milliseconds()),
+	}
+}
+
+func retryAfter(code string) time.Duration {
+	switch code {
+	case Overloaded:
+		return 100 * time.Millisecond
+	case Unavailable:
+		return 250 * time.Millisecond
+	case Full:
+		return 30 * time.Second
+	}
+	return 0
+}
+
+// From returns the Error within err. Any other error becomes one with the fallback code, which the
+// caller chooses because only it knows whether something may have been applied. From(nil) is nil.
+func From(err error, fallback string) *Error {
+	if err == nil {
+		return nil
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	return New(fallback, "%v", err)
+}
+
+// Code returns the code within err, or "" if it has none.
+func Code(err error) string {
+	e, _ := errors.AsType[*Error](err)
+	return e.GetCode()
+}
+
+// Is reports whether err has the given code.
+func Is(err error, code string) bool { return Code(err) == code }
+
+// Copy returns an error that several callers are to get, in a form that each may change.
+func Copy(err error) error {
+	if err == nil {
+		return nil
+	}
+	return From(err, Unavailable).CloneVT()
+}

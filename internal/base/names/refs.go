@@ -1,0 +1,100 @@
+package names
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+// Ref picks a version of a namespace. The zero Ref picks the newest.
+type Ref struct {
+	// Numbered is set for "v42". Version 0 is the empty tree that a namespace starts with.
+	Numbered bool
+	Version  uint64
+	// Snapshot is a name. Only the namespace knows whether it is a branch's instead.
+	Snapshot string
+	// Transaction is a whole ref, such as "txn-8f3ak2q7".
+	Transaction string
+	// Dated picks the last version that was made up to UnixMs.
+	Dated  bool
+	UnixMs int64
+	// Back counts versions back from the one that the rest picks.
+	Back uint64
+}
+
+// IsHead reports whether the ref follows the newest version.
+func (r Ref) IsHead() bool { return r == Ref{} }
+
+// TransactionPrefix begins the ref of a transaction.
+const TransactionPrefix = "txn-"
+
+// IsTransaction reports whether ref is meant as a transaction's.
+func IsTransaction(ref string) bool { return strings.HasPrefix(ref, TransactionPrefix) }
+
+// IsName reports whether ref is just the name of a snapshot or a branch.
+func IsName(ref string) bool {
+	parsed, ok := parseBase(ref)
+	return ok && parsed.Snapshot != ""
+}
+
+// MayTakeWrites reports whether ref is a transaction's, or could be a branch's.
+func MayTakeWrites(ref string) bool { return IsTransaction(ref) || IsName(ref) }
+
+// IsMoving reports whether the next commit may change the version that a ref picks. Such a ref needs a fresh read,
+// and work of several requests must go on at the version that the first one found.
+func IsMoving(ref string) bool {
+	base, _, _ := strings.Cut(ref, "~")
+	return base == "" || looksLikeDate(base)
+}
+
+// ParseRef reads "", "v42", a snapshot's name, a date or a time, each with or without "~N" after it; or a transaction's ref.
+func ParseRef(ref string) (Ref, error) {
+	base, back, counted := strings.Cut(ref, "~")
+	parsed, ok := parseBase(base)
+	if ok && counted {
+		var err error
+		parsed.Back, err = strconv.ParseUint(back, 10, 64)
+		ok = err == nil && parsed.Transaction == ""
+	}
+	if !ok {
+		return Ref{}, errs.New(errs.Invalid, "%.80q is not a ref: write v42, ~1, 2027-06-01, 2027-06-01T12:00:00Z, or the name of a snapshot, a branch or a transaction", ref)
+	}
+	return parsed, nil
+}
+
+func parseBase(ref string) (_ Ref, ok bool) {
+	switch {
+	case ref == "":
+		return Ref{}, true
+	case len(ref) > maxBucketBytes:
+		return Ref{}, false
+	case looksLikeVersion(ref):
+		version, err := strconv.ParseUint(ref[1:], 10, 64)
+		return Ref{Numbered: true, Version: version}, err == nil
+	case looksLikeDate(ref):
+		// A day stands for its end, so that today's date is the newest version.
+		if day, err := time.Parse(time.DateOnly, ref); err == nil {
+			return Ref{Dated: true, UnixMs: day.AddDate(0, 0, 1).UnixMilli() - 1}, true
+		}
+		moment, err := time.Parse(time.RFC3339, ref)
+		return Ref{Dated: true, UnixMs: moment.UnixMilli()}, err == nil
+	case IsTransaction(ref):
+		return Ref{Transaction: ref}, isLabel(ref)
+	}
+	return Ref{Snapshot: ref}, isDotted(ref)
+}
+
+func looksLikeVersion(name string) bool {
+	return len(name) > 1 && name[0] == 'v' && strings.Trim(name[1:], "0123456789") == ""
+}
+
+// looksLikeDate goes by the shape alone, so that a day that does not exist is an error, and not a snapshot's name.
+func looksLikeDate(name string) bool {
+	day, _, _ := strings.Cut(name, "T")
+	return len(day) == len(time.DateOnly) && day[4] == '-' && day[7] == '-' && strings.Trim(day[:4]+day[5:7]+day[8:], "0123456789") == ""
+}
+
+// VersionRef returns the ref of a version.
+func VersionRef(version uint64) string { return "v" + strconv.FormatUint(version, 10) }

@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// One goroutine looks over all connections on a slow tick, and finds those that have gone silent or
+// idle. It asks the peer's process, not its kernel, so a paused node is found as a cut one is. It
+// counts ticks, not time, so a node that was itself paused blames nobody when it wakes.
+const (
+	tick = 250 * time.Millisecond
+
+	pingTicks     = int(time.Second / tick)        // of silence, between requests for a sign of life
+	silentTicks   = int(3 * time.Second / tick)    // of silence, before a link is given up
+	stalledTicks  = int(5 * time.Second / tick)    // likewise for a stream, whose probe may have to dial
+	unreadTicks   = int(time.Minute / tick)        // before giving up on a silent peer that reads no answers
+	idleTicks     = int(2 * time.Minute / tick)    // before an unused link is closed
+	interestTicks = int32(10 * time.Second / tick) // of probing a suspect, after the last question about it
+)
+
+var errSilent = errors.New("the peer has gone silent")
+
+func (n *Net) sweepUntilClosed() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var w warming
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticker.C:
+			n.sweep()
+			n.warm(&w)
+		}
+	}
+}
+
+func (n *Net) sweep() {
+	n.mu.RLock()
+	accepted := slices.Collect(maps.Keys(n.accepted))
+	n.mu.RUnlock()
+	for _, l := range n.allLinks() {
+		if e := l.ended.Load(); e == nil {
+			l.sweep()
+		} else if time.Since(e.retryAt) > time.Minute {
+			n.forget(l)
+		}
+	}
+	for _, a := range accepted {
+		a.sweep()
+	}
+	for _, r := range n.allRemotes() {
+		wanted := r.probeTicks.Load() > 0 && r.probeTicks.Add(-1) >= 0 && r.suspect.Load()
+		if r.sweepStreams() || wanted {
+			n.probe(r.node)
+		}
+	}
+}
+
+func (n *Net) forget(l *link) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.links[l.route] == l {
+		delete(n.links, l.route)
+	}
+}
+
+// sweep ends the link if the peer owes a sign of life for too long, or if nobody uses it.
+func (l *link) sweep() {
+	if !l.up.Load() {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.heard.Swap(false) {
+		l.owed, l.quietTicks = false, 0
+	}
+	busy := l.used || len(l.calls) > 0
+	l.used = false
+	if l.idleTicks++; busy {
+		l.owed, l.idleTicks = true, 0
+	}
+	if !l.owed {
+		if l.idleTicks >= idleTicks {
+			// Closing under the lock sends the next message to a new link, instead of losing it.
+			l.abort(errIdle)
+			l.ended.Store(&ending{cause: errIdle})
+			l.outbox.close()
+		}
+		return
+	}
+	if l.quietTicks++; l.quietTicks > silentTicks {
+		l.abort(errSilent)
+	} else if l.quietTicks%pingTicks == 0 {
+		// With the queue full there is no need: the peer speaks up while it is reading.
+		_ = l.outbox.add(header{typ: framePing}, nil)
+	}
+}
+
+// sweep vouches for this node while bytes keep coming, since on a slow network a ping may be seconds
+// behind them. It also ends a link whose dialler has vanished without closing it.
+func (a *acceptedLink) sweep() {
+	if a.heard.Swap(false) {
+		a.quietTicks = 0
+		if a.busyTicks++; a.busyTicks%pingTicks == 0 {
+			a.signal(header{typ: framePong})
+		}
+		return
+	}
+	a.quietTicks++
+	if a.quietTicks > 2*idleTicks || (a.quietTicks > unreadTicks && !a.outbox.isEmpty()) {
+		a.abort(errSilent)
+	}
+}
+
+// sweepStreams ends the streams that stand still while the node answers nothing, and reports whether
+// to probe it. A slow handler is no fault as long as its node answers.
+func (r *remote) sweepStreams() (probe bool) {
+	answered := r.answered.Swap(false)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for s := range r.streams {
+		if s.moved.Swap(false) || answered {
+			s.quietTicks = 0
+		} else if s.quietTicks++; s.quietTicks >= stalledTicks {
+			s.abort(errSilent)
+		} else if s.quietTicks%pingTicks == 0 {
+			probe = true
+		}
+	}
+	return probe
+}

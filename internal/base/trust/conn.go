@@ -1,0 +1,139 @@
+package trust
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// The library makes a system call for each record of 16 KiB, and those cost more than the cipher does.
+// So records are read and written many at a time, through buffers that a quiet connection does not hold.
+const (
+	recordBytes = 16 << 10
+	gatherBytes = 128 << 10
+	// framingBytes is room for the headers and tags of that many records.
+	framingBytes = 1 << 10
+)
+
+type buffer = [gatherBytes + framingBytes]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// encrypted is a TLS connection that writes up to gatherBytes with one call.
+type encrypted struct {
+	*tls.Conn
+	socket  *socket
+	writing sync.Mutex
+	// abrupt is set between nodes, whose messages show their own ends. A farewell could wait seconds on a dead link.
+	abrupt atomic.Bool
+}
+
+func encrypt(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *encrypted {
+	return &encrypted{Conn: side(s, config), socket: s}
+}
+
+func (c *encrypted) Write(data []byte) (written int, err error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if len(data) <= recordBytes {
+		return c.Conn.Write(data)
+	}
+	// A handshake's messages must not be held back.
+	if err := c.Handshake(); err != nil {
+		return 0, err
+	}
+	for written < len(data) {
+		piece := data[written:min(written+gatherBytes, len(data))]
+		c.socket.gather()
+		_, err := c.Conn.Write(piece)
+		if flushErr := c.socket.flush(); flushErr != nil {
+			return written, flushErr
+		} else if err != nil {
+			return written, err
+		}
+		written += len(piece)
+	}
+	return written, nil
+}
+
+func (c *encrypted) Close() error {
+	if c.abrupt.Load() {
+		return c.socket.Close()
+	}
+	return c.Conn.Close()
+}
+
+// socket lies beneath TLS. It has one reader at a time.
+type socket struct {
+	net.Conn
+
+	// ahead has been read and not yet taken. It lies in `held`, if that is set.
+	ahead []byte
+	held  *buffer
+	// streaming says that the last read found a record's worth waiting, so that more is likely to follow.
+	streaming bool
+
+	mu       sync.Mutex
+	gathered []byte // nil unless writes are held back
+	// broken is the failure of a flush. The library took those records for sent, so no other may follow them.
+	broken error
+}
+
+func (s *socket) Read(into []byte) (int, error) {
+	if len(s.ahead) == 0 && !s.streaming {
+		n, err := s.Conn.Read(into)
+		s.streaming = n >= recordBytes
+		return n, err
+	}
+	if len(s.ahead) == 0 {
+		s.held = buffers.Get().(*buffer)
+		n, err := s.Conn.Read(s.held[:])
+		if s.ahead, s.streaming = s.held[:n], n >= recordBytes; n == 0 {
+			s.release()
+			return 0, err
+		}
+	}
+	n := copy(into, s.ahead)
+	if s.ahead = s.ahead[n:]; len(s.ahead) == 0 {
+		s.release()
+	}
+	return n, nil
+}
+
+func (s *socket) release() {
+	if s.held != nil {
+		buffers.Put(s.held)
+	}
+	s.held, s.ahead = nil, nil
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.broken != nil:
+		return 0, s.broken
+	case s.gathered != nil:
+		s.gathered = append(s.gathered, data...)
+		return len(data), nil
+	}
+	return s.Conn.Write(data)
+}
+
+func (s *socket) gather() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gathered = buffers.Get().(*buffer)[:0]
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken == nil {
+		_, s.broken = s.Conn.Write(s.gathered)
+	}
+	buffers.Put((*buffer)(s.gathered[:len(buffer{})]))
+	s.gathered = nil
+	return s.broken
+}

@@ -1,0 +1,131 @@
+package trust
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+const (
+	// renewEvery is by the monotonic clock.
+	renewEvery = 24 * time.Hour
+	// certificateLife is long, so that clients accept a node whose clock was years behind when it signed. A short one
+	// would guard nothing: whoever can read the key out of a node's memory can read the token too.
+	certificateLife = 10 * 365 * 24 * time.Hour
+	// peerName is the server name by which a caller asks to be taken for a node.
+	peerName = "peer.varve.internal"
+)
+
+// Dial opens a connection to an address.
+type Dial = func(ctx context.Context, address string) (net.Conn, error)
+
+// Identity is one process's certificate from the authority. Its key never leaves memory, and it renews itself.
+type Identity struct {
+	authority *Authority
+	hosts     []string
+	// peers is for both ends of a connection between nodes.
+	peers *tls.Config
+
+	mu      sync.Mutex
+	current *tls.Certificate
+	made    time.Time
+}
+
+// Identity returns an identity that clients accept under the given host names and IP addresses.
+func (a *Authority) Identity(hosts ...string) *Identity {
+	id := &Identity{authority: a, hosts: hosts}
+	id.peers = &tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: peerName, ClientAuth: tls.RequireAnyClientCert,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.certificate() },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.certificate() },
+		// verifyPeer takes the place of the usual check.
+		InsecureSkipVerify: true, VerifyConnection: a.verifyPeer,
+		// A batch goes in as few records as will hold it, from the first byte on.
+		DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true,
+	}
+	return id
+}
+
+// verifyPeer asks only who signed. A name would add nothing, since the greeting that follows says which node it is,
+// and a date would let a clock that jumps cut its node off.
+func (a *Authority) verifyPeer(state tls.ConnectionState) error {
+	if len(state.PeerCertificates) == 0 || state.PeerCertificates[0].CheckSignatureFrom(a.certificate) != nil {
+		return errs.New(errs.Denied, "its certificate is not from this cluster's authority; do both have the same token?")
+	}
+	return nil
+}
+
+func (id *Identity) certificate() (*tls.Certificate, error) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	if id.current != nil && time.Since(id.made) < renewEvery {
+		return id.current, nil
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Varve node"}, NotBefore: longAgo(), NotAfter: time.Now().Add(certificateLife),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, host := range id.hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	leaf, err := id.authority.sign(template, id.authority.certificate, &key.PublicKey)
+	if err != nil {
+		return nil, fmt.Errorf("make a certificate for %q: %w", id.hosts, err)
+	}
+	id.current, id.made = &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}, time.Now()
+	return id.current, nil
+}
+
+// Dial returns a Dial on which each end has proved that it holds the token. It builds on `plain`, or on TCP if that is nil.
+func (id *Identity) Dial(plain Dial) Dial {
+	if plain == nil {
+		plain = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		raw, err := plain(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		c := encrypt(&socket{Conn: raw}, tls.Client, id.peers)
+		if err := c.HandshakeContext(ctx); err != nil {
+			_ = raw.Close()
+			if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+				err = errs.New(errs.Denied, "it does not speak TLS; was it started without the token?")
+			}
+			return nil, &net.OpError{Op: "dial", Net: "tls", Addr: raw.RemoteAddr(), Err: err}
+		}
+		c.abrupt.Store(true)
+		return c, nil
+	}
+}
+
+// Transport makes HTTP requests as a node. Their URLs say "http", since TLS lies beneath.
+func (id *Identity) Transport() *http.Transport {
+	dial := id.Dial(nil)
+	return &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+	}
+}

@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
+)
+
+// clientConfig is the config file, under the environment's key and the flags' endpoints.
+func (a *app) clientConfig() (config client.Config, err error) {
+	if a.asNode != nil {
+		return a.asNode()
+	}
+	if file := a.findConfigFile(); file != "" {
+		if config, err = client.LoadConfig(file); err != nil {
+			return config, err
+		}
+	}
+	if len(a.endpoints) > 0 {
+		config.Endpoints = a.endpoints
+	}
+	if len(config.Endpoints) == 0 {
+		return config, invalid("no cluster is known: give --config FILE or --endpoint URL, set VARVE_CONFIG, or start one with `varve dev`")
+	}
+	return config.WithEnvironment(), nil
+}
+
+// findConfigFile looks in no default place if endpoints are given, since a key from there may not be meant for them.
+func (a *app) findConfigFile() string {
+	if file := cmp.Or(a.configFile, os.Getenv("VARVE_CONFIG")); file != "" || len(a.endpoints) > 0 {
+		return file
+	}
+	for _, file := range []string{defaultConfigFile(), filepath.Join(defaultDevDir(), "cluster.json")} {
+		if _, err := os.Stat(file); err == nil {
+			return file
+		}
+	}
+	return ""
+}
+
+func defaultConfigFile() string {
+	dir, err := os.UserConfigDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(dir, "varve", "config.json")
+}
+
+func (a *app) configCommand() *cobra.Command {
+	var accessKey string
+	var systemCA bool
+	command := &cobra.Command{
+		Use:   "config --endpoint ADDR,... [FILE]",
+		Short: "Write a config file with the cluster's first admin key, from its token",
+		Long: `Write a client's config to FILE, or to the default place, and the certificate of the cluster's authority beside it.
+Both follow from the token, so no node is asked. Neither file may exist yet, unless it would stay the same.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	tokenFile := addTokenFlag(command)
+	command.Flags().StringVar(&accessKey, "access-key", trust.FirstAccessKey, "the key to write, such as one whose secret has been lost")
+	command.Flags().BoolVar(&systemCA, "system-ca", false, "the gateways have your own certificate (--tls-cert), which the system trusts")
+	command.RunE = func(_ *cobra.Command, args []string) error {
+		file := append(args, defaultConfigFile())[0]
+		authority, err := findAuthority(*tokenFile)
+		if err == nil && (authority == nil || len(a.endpoints) == 0 || file == "") {
+			err = errors.New("the token, an --endpoint and a FILE are needed")
+		}
+		if err != nil {
+			return err
+		}
+		a.started = true
+		config, certificates := client.Config{AccessKey: accessKey, SecretKey: authority.Secret(accessKey)}, authority.PEM()
+		for _, endpoint := range a.endpoints {
+			if !strings.Contains(endpoint, "://") {
+				endpoint = "https://" + endpoint
+			}
+			config.Endpoints = append(config.Endpoints, endpoint)
+		}
+		if systemCA {
+			certificates = nil
+		}
+		if err := writeConfig(file, config, certificates); err != nil {
+			return err
+		}
+		return a.print(map[string]string{"config": file, "access_key": accessKey}, func(p page) { p.line("wrote %s; keep it private", file) })
+	}
+	return command
+}
+
+// writeConfig puts the certificates, if any, beside the config, so that the two can be handed on together.
+func writeConfig(file string, config client.Config, certificates []byte) error {
+	if config.CAFile = ""; certificates != nil {
+		path := strings.TrimSuffix(file, filepath.Ext(file)) + ".ca.pem"
+		if err := writePrivate(path, certificates); err != nil {
+			return err
+		}
+		config.CAFile = filepath.Base(path)
+	}
+	text, err := json.MarshalIndent(config, "", "  ")
+	if err != nil {
+		return err
+	}
+	return writePrivate(file, append(text, '\n'))
+}
+
+// writePrivate makes a file that only its owner can read. It replaces none, since that may be a secret's only copy.
+func writePrivate(path string, text []byte) error {
+	if old, err := os.ReadFile(path); err == nil && string(old) == string(text) {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return invalid("cannot write %s: %v", path, err)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		_, err = file.Write(text)
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
+	if err != nil {
+		return invalid("cannot write %s: %v", path, err)
+	}
+	return nil
+}
+
+// findAuthority returns nil if there is no token.
+func findAuthority(tokenFile string) (*trust.Authority, error) {
+	token, err := trust.FindToken(tokenFile)
+	if err != nil || token == "" {
+		return nil, err
+	}
+	return trust.NewAuthority(token)
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+func (a *app) addYes(command *cobra.Command) *cobra.Command {
+	command.Flags().BoolVarP(&a.yes, "yes", "y", false, "do not ask before history is lost")
+	return command
+}
+
+// confirm asks whoever is at the terminal. A script must say --yes, since its input may be meant for something else.
+func (a *app) confirm(ctx context.Context, warning string) error {
+	if file, ok := a.stdin.(*os.File); !ok || !term.IsTerminal(int(file.Fd())) {
+		return invalid("%s; if you mean that, repeat the command with --yes", warning)
+	}
+	fmt.Fprintf(a.stderr, "Warning: %s. Go on? [y/N] ", warning)
+	answered := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(a.stdin).ReadString('\n')
+		answered <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case <-ctx.Done():
+		return interrupted(ctx)
+	case answer := <-answered:
+		if answer != "y" && answer != "yes" {
+			return invalid("it was not confirmed")
+		}
+		return nil
+	}
+}
+
+func (a *app) confirmRemoval(ctx context.Context, c *client.Client, name string) error {
+	if a.yes {
+		return nil
+	}
+	switch ns, err := c.GetNamespace(ctx, name); {
+	case err != nil:
+		return err
+	case ns.Snapshots > 0 || ns.Transactions > 0:
+		// There is no point in asking about what would be refused.
+		return errs.New(errs.Conflict, "%s has %s and %s, which must be removed first", name, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
+	case ns.Files > 0 || ns.HistoricalBytes > 0:
+		return a.confirm(ctx, fmt.Sprintf("this deletes %s for good: %s (%s), and %s more in older versions",
+			name, count(ns.Files, "file"), formatBytes(ns.Bytes), formatBytes(ns.HistoricalBytes)))
+	}
+	return nil
+}
+
+func (a *app) confirmRetention(ctx context.Context, c *client.Client, name string, asked client.Settings) error {
+	if a.yes || asked.KeepVersions == nil && asked.KeepFor == nil {
+		return nil
+	}
+	ns, err := c.GetNamespace(ctx, name)
+	if err != nil {
+		return err
+	}
+	old := ns.Settings
+	asked.KeepVersions, asked.KeepFor = cmp.Or(asked.KeepVersions, old.KeepVersions), cmp.Or(asked.KeepFor, old.KeepFor)
+	if !expires(asked) || expires(old) && *asked.KeepVersions >= *old.KeepVersions && *asked.KeepFor >= *old.KeepFor {
+		return nil
+	}
+	return a.confirm(ctx, fmt.Sprintf("%s keeps %s, and would keep only %s; other versions are lost for good, unless a snapshot names them",
+		name, formatRetention(old), formatRetention(asked)))
+}

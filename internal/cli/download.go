@@ -1,0 +1,213 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+const partialPrefix, partialSuffix = ".varve-", ".partial"
+
+// partialName is where a file grows until it is whole. It is the same each time, so that a repeat finds it.
+func partialName(name string) string {
+	sum := sha256.Sum256([]byte(path.Base(name)))
+	return path.Join(path.Dir(name), partialPrefix+hex.EncodeToString(sum[:12])+partialSuffix)
+}
+
+func isPartial(base string) bool {
+	return strings.HasPrefix(base, partialPrefix) && strings.HasSuffix(base, partialSuffix)
+}
+
+// maxLinkBytes is Linux's limit on what a link says.
+const maxLinkBytes = 4095
+
+// fetcher downloads into one folder, and can reach nothing outside it.
+type fetcher struct {
+	client *client.Client
+	// root is nil in a dry run, if there is no such folder yet.
+	root   *os.Root
+	bar    *progress
+	dryRun bool
+}
+
+// download says how the local file differed, which has no Kind if it did not. A time alone is mended, and does not count.
+func (f fetcher) download(ctx context.Context, file client.Address, name string) (client.Difference, error) {
+	stat, err := f.client.Stat(ctx, file)
+	if err != nil {
+		return client.Difference{}, err
+	}
+	want := attributesIn(stat.Metadata)
+	if link := f.linkAbove(name); link != "" && f.dryRun {
+		return client.Difference{Path: name, Kind: added, SizeAfter: stat.Size}, nil
+	} else if link != "" {
+		return client.Difference{}, invalid("%s is a link, and nothing is written through one: remove it, or use sync --delete", filepath.Join(f.root.Name(), link))
+	}
+	d, there := f.compare(ctx, stat.File, want, name)
+	if there || f.dryRun {
+		if f.bar.done.Add(stat.Size); f.dryRun || want.kind == kindLink {
+			return d, nil
+		}
+		return d, want.applyTo(f.root, name)
+	}
+	if err := f.root.MkdirAll(path.Dir(name), 0o777); err != nil {
+		return d, err
+	}
+	if want.kind == kindLink {
+		return d, f.makeLink(ctx, file, stat, name)
+	}
+	return d, f.makeFile(ctx, file, stat, want, name)
+}
+
+// linkAbove returns the first of a file's folders that is a link, if any is. Root would follow one that stays inside it,
+// and so another file of the download could be overwritten.
+func (f fetcher) linkAbove(name string) string {
+	for end := range name {
+		if name[end] != '/' || f.root == nil {
+			continue
+		}
+		if info, err := f.root.Lstat(name[:end]); err == nil && info.Mode()&os.ModeSymlink != 0 {
+			return name[:end]
+		}
+	}
+	return ""
+}
+
+// compare also reports whether the content is there, going by hashes. What cannot be read is not.
+func (f fetcher) compare(ctx context.Context, remote client.File, want attributes, name string) (d client.Difference, there bool) {
+	d = client.Difference{Path: name, Kind: added, SizeAfter: remote.Size}
+	if f.root == nil {
+		return d, false
+	}
+	info, err := f.root.Lstat(name)
+	if err != nil || info.IsDir() {
+		return d, false
+	}
+	d.Kind, d.SizeBefore = modified, info.Size()
+	has := attributesOf(info)
+	source := client.Opener(remote.Size, func() (io.ReadCloser, error) { return f.root.Open(name) })
+	switch {
+	case has.kind == kindLink && want.kind == kindLink:
+		target, _ := f.root.Readlink(name)
+		source = client.Bytes([]byte(target))
+	case want.kind == kindLink || !info.Mode().IsRegular() || info.Size() != remote.Size:
+		return d, false
+	}
+	blocks, err := source.BlocksLike(ctx, remote.Blocks)
+	if there = err == nil && sameBlocks(blocks, remote.Blocks); there && has.kind == want.kind {
+		d.Kind = ""
+	}
+	return d, there
+}
+
+// makeLink makes the link whatever it says. Nothing is written through it, and root allows no way out of the folder.
+func (f fetcher) makeLink(ctx context.Context, file client.Address, stat client.Stat, name string) error {
+	r, err := f.client.OpenVerified(ctx, file.Pin(stat.At))
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if r.Size > maxLinkBytes {
+		return invalid("%s is marked as a link, but is too long for one", file)
+	}
+	target, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
+	temporary := partialName(name + rand.Text())
+	if err := f.root.Symlink(string(target), temporary); err != nil {
+		return err
+	}
+	if err = f.root.Rename(temporary, name); err != nil {
+		_ = f.root.Remove(temporary)
+	}
+	return err
+}
+
+// makeFile gives the file its name only when it is whole and verified.
+func (f fetcher) makeFile(ctx context.Context, file client.Address, stat client.Stat, want attributes, name string) error {
+	out, partial, err := openPartial(f.root, name)
+	if err != nil {
+		return err
+	}
+	// The lock lasts until the file has its name.
+	defer out.Close()
+	if err = f.complete(ctx, file, stat, out); err == nil {
+		err = want.applyTo(f.root, partial)
+	}
+	if err == nil {
+		err = f.root.Rename(partial, name)
+	}
+	if err != nil && (partial != partialName(name) || !worthKeeping(out, err)) {
+		_ = f.root.Remove(partial)
+	}
+	return err
+}
+
+func sameBlocks(a, b []client.Block) bool {
+	return slices.EqualFunc(a, b, func(x, y client.Block) bool { return x.SHA256 == y.SHA256 })
+}
+
+// openPartial takes up what an earlier download left, unless another process is at work on it.
+func openPartial(root *os.Root, name string) (*os.File, string, error) {
+	partial := partialName(name)
+	if info, err := root.Lstat(partial); err != nil || info.Mode().IsRegular() {
+		out, err := root.OpenFile(partial, os.O_RDWR|os.O_CREATE, 0o666)
+		if err == nil && syscall.Flock(int(out.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil && hasName(out, root, partial) {
+			return out, partial, nil
+		}
+		_ = out.Close()
+	}
+	partial = partialName(name + rand.Text())
+	out, err := root.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+	return out, partial, err
+}
+
+// hasName finds a file that its last writer renamed just before letting go of it.
+func hasName(file *os.File, root *os.Root, name string) bool {
+	opened, openedErr := file.Stat()
+	named, namedErr := root.Lstat(name)
+	return errors.Join(openedErr, namedErr) == nil && os.SameFile(opened, named)
+}
+
+func (f fetcher) complete(ctx context.Context, file client.Address, stat client.Stat, out *os.File) error {
+	info, err := out.Stat()
+	if err != nil {
+		return err
+	}
+	var earlier io.ReaderAt
+	if info.Size() > 0 {
+		earlier = out
+	}
+	if err := f.client.Resume(ctx, file, stat, countingWriter{out, f.bar}, earlier); err != nil {
+		return err
+	}
+	if earlier != nil {
+		if err := out.Truncate(stat.Size); err != nil {
+			return err
+		}
+	}
+	// Some file systems report a failed write only on closing. Closing a second handle hears of it, and keeps the lock.
+	second, err := syscall.Dup(int(out.Fd()))
+	if err != nil {
+		return err
+	}
+	return syscall.Close(second)
+}
+
+// worthKeeping reports whether a download has got somewhere, and may well succeed if it is repeated.
+func worthKeeping(partial *os.File, cause error) bool {
+	info, err := partial.Stat()
+	return err == nil && info.Size() > 0 && (errs.Is(cause, errs.Unavailable) || errs.Is(cause, errs.Overloaded))
+}

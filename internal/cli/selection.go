@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+	"github.com/spf13/cobra"
+)
+
+// selection says which files of a folder a transfer takes.
+type selection struct {
+	// Each pattern matches a whole path within the folder.
+	include, exclude []string
+	followLinks      bool
+}
+
+func (s *selection) addPatterns(command *cobra.Command) {
+	command.Flags().Var(globFlag(&s.include), "include", "take only the files and folders that match, such as '*.tif' or 'june/**/a?'; may be repeated")
+	command.Flags().Var(globFlag(&s.exclude), "exclude", "leave out those that match, even if they are included; may be repeated")
+}
+
+func (s *selection) addFollowing(command *cobra.Command) {
+	command.Flags().BoolVarP(&s.followLinks, "follow-links", "L", false, "upload the file that a symbolic link points to, instead of the link")
+}
+
+// globFlag reads globs much as .gitignore does: one with no inner slash matches a name at any depth, and a folder stands for all in it.
+func globFlag(into *[]string) parsed {
+	return parsed{"GLOB", func(text string) error {
+		glob, onlyFolders := strings.CutSuffix(text, "/")
+		if glob == "" || !doublestar.ValidatePattern(glob) {
+			return errors.New("it is not a glob")
+		}
+		if !strings.Contains(glob, "/") {
+			glob = "**/" + glob
+		}
+		glob = strings.TrimPrefix(strings.TrimPrefix(glob, "./"), "/")
+		if *into = append(*into, glob+"/**/*"); !onlyFolders {
+			*into = append(*into, glob)
+		}
+		return nil
+	}}
+}
+
+// takes is given a file's path within the folder.
+func (s *selection) takes(path string) bool {
+	return (len(s.include) == 0 || matchesAny(s.include, path)) && !matchesAny(s.exclude, path)
+}
+
+// checkUnused is for a transfer of one file.
+func (s *selection) checkUnused() error {
+	if len(s.include)+len(s.exclude) > 0 {
+		return invalid("--include and --exclude choose among the files of a folder, and need one, with -r")
+	}
+	return nil
+}
+
+func matchesAny(patterns []string, path string) bool {
+	for _, pattern := range patterns {
+		if doublestar.MatchUnvalidated(pattern, path) {
+			return true
+		}
+	}
+	return false
+}

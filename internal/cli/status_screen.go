@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+)
+
+const (
+	labelWidth = 9
+	// maxListed keeps a line short, however large the cluster.
+	maxListed = 6
+)
+
+// screen is labelled lines, which are folded to its width.
+type screen struct {
+	strings.Builder
+	width int
+}
+
+func (s *screen) line(label, format string, args ...any) {
+	row := fmt.Sprintf("%-*s", labelWidth-1, label)
+	for i, word := range strings.Fields(fmt.Sprintf(format, args...)) {
+		if i > 0 && len(row)+1+len(word) > s.width {
+			s.WriteString(row + "\n")
+			row = strings.Repeat(" ", labelWidth+1)
+		}
+		row += " " + word
+	}
+	s.WriteString(row + "\n")
+}
+
+// drawStatus has the figures first, so that they stay in place while problems come and go.
+func drawStatus(status client.Status, width int) string {
+	s := &screen{width: width}
+	problems := slices.Clone(status.Problems)
+	slices.SortStableFunc(problems, func(a, b client.Problem) int { return cmp.Compare(a.Severity, b.Severity) }) // error, then warn
+	s.line("health", "%s%s", status.Health, prefixed(": ", listed(problems, func(p client.Problem) string { return p.Code })))
+	s.line("margin", "%s", describeMargin("pack", "shard", status.WeakestPack))
+	s.line("", "%s", describeMargin("group", "replica", status.WeakestGroup))
+	s.line("nodes", "%d up, %d down%s", status.NodesUp-len(status.NodesSilent), status.NodesDown,
+		prefixed(fmt.Sprintf(", %d silent: ", len(status.NodesSilent)), listed(status.NodesSilent, func(name string) string { return name })))
+	s.line("zones", "%s", listed(status.Zones, func(z client.Zone) string { return fmt.Sprintf("%s %d/%d", z.Name, z.Up, z.Nodes) }))
+	s.line("root", "%s, led by %s", strings.Join(status.RootReplicas, " "), cmp.Or(status.RootLeader, "nobody"))
+	s.line("data", "%s stored, %s raw, %s free; %s", formatBytes(status.StoredBytes), formatBytes(status.RawBytes), formatBytes(status.FreeBytes),
+		count(status.Namespaces, "namespace"))
+	s.line("repair", "%s degraded, %d lost; %s", count(status.PacksDegraded, "pack"), status.PacksLost, describeRepair(status.Repair))
+	s.line("upkeep", "%s", describeBacklog(status.Backlog))
+	s.line("load", "%.0f requests/s%s", status.RequestsPerSecond,
+		prefixed("; hottest: ", listed(status.Hot, func(h client.HotNamespace) string { return fmt.Sprintf("%s %.0f", h.Name, h.RequestsPerSecond) })))
+	s.line("refused", "%s", cmp.Or(listedByValue(status.RefusalsPerSecond, "%s %.1f/s"), "nothing"))
+	s.line("cluster", "%s%s", status.ClusterID, prefixed("; build ", listedByValue(status.Builds, "%s on %d")))
+	if len(problems) > 0 {
+		s.WriteString("\n")
+	}
+	for _, problem := range problems {
+		s.line(problem.Severity, "%s: %s", problem.Code, problem.Message)
+		s.line("", "-> %s", problem.Remedy)
+	}
+	return s.String()
+}
+
+func describeMargin(whole, part string, m *client.Margin) string {
+	switch {
+	case m == nil:
+		return "no " + whole + " is known"
+	case m.Losses < 0:
+		return fmt.Sprintf("a %s of %s has lost %s too many", whole, m.Of, count(-m.Losses, part))
+	}
+	return fmt.Sprintf("the weakest %s can lose %s (%s)", whole, count(m.Losses, "more "+part), strings.Trim(m.Of, "()"))
+}
+
+func describeRepair(r client.RepairProgress) string {
+	switch {
+	case r.Packs == 0:
+		return "none due"
+	case r.SecondsLeft == 0:
+		return fmt.Sprintf("%d to rebuild or move, and none done in the last seconds", r.Packs)
+	}
+	return fmt.Sprintf("%d to rebuild or move, at %s/s, about %s to finish", r.Packs, formatBytes(uint64(r.BytesPerSecond)), roughly(r.SecondsLeft))
+}
+
+func describeBacklog(b client.Backlog) string {
+	text := fmt.Sprintf("%s reclaimable, %s to re-code", formatBytes(b.ReclaimableBytes), formatBytes(b.RecodableBytes))
+	if b.OverdueSeconds > 0 {
+		text += fmt.Sprintf("; %s behind on %s", roughly(b.OverdueSeconds), b.OverdueOn)
+	}
+	return text
+}
+
+func roughly(seconds uint64) string {
+	if d := time.Duration(seconds) * time.Second; d >= 10*time.Minute {
+		return strings.TrimSuffix(d.Round(time.Minute).String(), "0s")
+	}
+	return (time.Duration(seconds) * time.Second).String()
+}
+
+// listed names the first few.
+func listed[T any](all []T, name func(T) string) string {
+	var names []string
+	for _, one := range all[:min(len(all), maxListed)] {
+		names = append(names, name(one))
+	}
+	if more := len(all) - maxListed; more > 0 {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), more)
+	}
+	return strings.Join(names, ", ")
+}
+
+// listedByValue has the greatest first.
+func listedByValue[N cmp.Ordered](all map[string]N, format string) string {
+	keys := slices.SortedFunc(maps.Keys(all), func(a, b string) int { return cmp.Or(cmp.Compare(all[b], all[a]), cmp.Compare(a, b)) })
+	return listed(keys, func(key string) string { return fmt.Sprintf(format, key, all[key]) })
+}
+
+func prefixed(prefix, text string) string {
+	if text == "" {
+		return ""
+	}
+	return prefix + text
+}

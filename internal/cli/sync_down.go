@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+)
+
+// syncDown makes a folder on this machine like one in a namespace.
+func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir string, s *syncer) error {
+	a.writes = false
+	from, err := client.ParseAddress(address)
+	if err != nil {
+		return err
+	}
+	o := s.options
+	switch {
+	case strings.HasPrefix(dir, client.Scheme):
+		return invalid("one side of a sync is a folder on this machine; between two addresses, use cp -r")
+	case o.Message+o.Key+o.Author+o.Protection != "" || o.IfHead != nil || s.ifVersion != nil || s.ifAbsent:
+		return invalid("a sync downwards makes no commit, so it takes no message, key, protection or condition")
+	}
+	if err := names.CheckFolder(asFolder(from).Path); err != nil {
+		return err
+	}
+	from, release := hold(ctx, c, asFolder(from))
+	defer release()
+	bar := a.startProgress("downloading")
+	err = s.pull(ctx, fetcher{client: c, bar: bar, dryRun: s.dryRun}, from, dir)
+	if bar.finish(); err != nil {
+		return localError(err)
+	}
+	if s.dryRun {
+		return a.printDryRun(&s.report)
+	}
+	r := &s.report
+	r.Changed = r.Added+r.Modified+r.Deleted > 0
+	return a.print(r, func(p page) {
+		p.line("%s has %s: %s", dir, cmp.Or(r.Transaction, fmt.Sprint("version ", r.Version)), r.counts())
+	})
+}
+
+// pull reads the whole listing before it touches anything, so that a mistyped address deletes nothing.
+func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir string) error {
+	var mu sync.Mutex
+	wanted := map[string]client.Address{}
+	t, err := walkLaidOut(ctx, f.client, from, &s.selection, f.bar, func(_ context.Context, file client.Address, local string) error {
+		mu.Lock()
+		defer mu.Unlock()
+		wanted[local] = file
+		return nil
+	})
+	if s.report.Version, s.report.Transaction = t.Version, t.Transaction; err == nil && !s.dryRun {
+		err = os.MkdirAll(dir, 0o777)
+	}
+	if err != nil {
+		return err
+	}
+	if f.root, err = os.OpenRoot(dir); s.dryRun && errors.Is(err, fs.ErrNotExist) {
+		return s.fetchAll(ctx, f, wanted, t)
+	} else if err != nil {
+		return err
+	}
+	defer f.root.Close()
+	// Deleting comes first, to make room where a file has become a folder, or a folder a file.
+	if s.delete {
+		if err := s.deleteUnwanted(ctx, f.root, wanted); err != nil {
+			return err
+		}
+	}
+	return s.fetchAll(ctx, f, wanted, t)
+}
+
+func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted map[string]client.Address, t tally) error {
+	var lost casualties
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelFiles)
+	for _, local := range slices.Sorted(maps.Keys(wanted)) {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return interrupted(ctx)
+			}
+			d, err := f.download(ctx, wanted[local], local)
+			if err == nil {
+				s.count(d)
+			}
+			return lost.absorb(wanted[local], err)
+		})
+	}
+	return lost.err(t, group.Wait())
+}
+
+// deleteUnwanted follows no link, and leaves what is not selected. A folder goes with its last file.
+func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, wanted map[string]client.Address) error {
+	top := filepath.Clean(root.Name()) + string(filepath.Separator)
+	return filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
+		within, _ := filepath.Rel(top, name)
+		_, isWanted := wanted[within]
+		switch {
+		case ctx.Err() != nil:
+			return interrupted(ctx)
+		case err != nil || name == top:
+			return err
+		case entry.IsDir() && matchesAny(s.exclude, within):
+			return filepath.SkipDir
+		case entry.IsDir() || isWanted || isPartial(entry.Name()) || !s.takes(within):
+			return nil
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		if s.count(client.Difference{Path: within, Kind: deleted, SizeBefore: info.Size()}); s.dryRun {
+			return nil
+		}
+		if err := root.Remove(within); err != nil {
+			return err
+		}
+		for folder := path.Dir(within); folder != "." && root.Remove(folder) == nil; {
+			folder = path.Dir(folder)
+		}
+		return nil
+	})
+}

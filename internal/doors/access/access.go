@@ -1,0 +1,208 @@
+// Package access owns the question that every door asks: who is calling, and may they do this there?
+//
+// It promises to answer a caller who may from memory, never to refuse a key because this node has not yet heard of it
+// or of its rights, and to refuse a revoked key within seconds if this node can reach the root group.
+package access
+
+import (
+	"context"
+	"crypto/subtle"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// Right is what a key may do in one namespace. Each includes those before it.
+type Right = varvepb.Right
+
+const (
+	// Read is for files, listings and history.
+	Read = varvepb.Right_READ
+	// Write is for commits, transactions and new snapshots.
+	Write = varvepb.Right_WRITE
+	// Admin is for creating, configuring and deleting the namespace, and for deleting its snapshots.
+	Admin = varvepb.Right_ADMIN
+)
+
+// RootGroup is the root group, as meta.Client reaches it.
+type RootGroup interface {
+	Root(context.Context, *clusterpb.Command) (*clusterpb.Result, error)
+	Refresh(context.Context) (leader uint32, err error)
+}
+
+// Guard stands behind all the doors of one gateway.
+type Guard struct {
+	authority *trust.Authority
+	maps      *cluster.Cache
+	root      RootGroup
+	news      news
+	// secrets has those of the map's keys that have been used, by access key.
+	secrets sync.Map
+}
+
+// New returns a guard. Without an authority it is open.
+func New(authority *trust.Authority, maps *cluster.Cache, root RootGroup) *Guard {
+	return &Guard{authority: authority, maps: maps, root: root, news: news{root: root}}
+}
+
+// Open reports whether the node runs without a token. There are then no secrets to check, and everyone may do anything.
+func (g *Guard) Open() bool { return g.authority == nil }
+
+// Secret returns what the holder of an access key must prove that it knows. It says nothing of whether there is such a key.
+func (g *Guard) Secret(accessKey string) string {
+	if g.Open() {
+		return ""
+	}
+	if secret, found := g.secrets.Load(accessKey); found {
+		return secret.(string)
+	}
+	secret := g.authority.Secret(accessKey)
+	if key := g.maps.Map().Key(accessKey); key != nil {
+		g.secrets.Store(key.AccessKey, secret)
+	}
+	return secret
+}
+
+// Basic returns the caller that a request names by HTTP Basic authentication.
+func (g *Guard) Basic(r *http.Request) (Caller, error) {
+	if g.Open() || len(r.Header["Authorization"]) == 0 {
+		return g.Caller(r.Context(), cluster.Anonymous)
+	}
+	accessKey, secret, ok := r.BasicAuth()
+	if !ok || accessKey == cluster.Anonymous || subtle.ConstantTimeCompare([]byte(secret), []byte(g.Secret(accessKey))) != 1 {
+		return Caller{}, errs.New(errs.Denied, "the access key and its secret are not of this cluster, or do not go together")
+	}
+	return g.Caller(r.Context(), accessKey)
+}
+
+// Caller returns the holder of an access key whose secret has been proved, or an anonymous caller for "".
+func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
+	if g.Open() {
+		return Caller{guard: g}, nil
+	}
+	g.news.keepUp(ctx)
+	key := g.maps.Map().Key(accessKey)
+	if key == nil {
+		heard := g.news.catchUp(ctx)
+		if key = g.maps.Map().Key(accessKey); key == nil && !heard {
+			return Caller{}, errs.New(errs.Unavailable, "this node has not heard of the key yet, and cannot reach the root group")
+		}
+	}
+	if key == nil || key.Revoked {
+		return Caller{}, errRevoked()
+	}
+	if key.AccessKey != cluster.Anonymous {
+		trust.ConnOf(ctx).Vouch()
+	}
+	return Caller{guard: g, accessKey: key.AccessKey, name: key.Name}, nil
+}
+
+func errRevoked() error { return errs.New(errs.Denied, "the access key has been revoked") }
+
+// Caller is whoever made a request. Its rights are those of the moment at which they are asked for.
+type Caller struct {
+	guard           *Guard
+	accessKey, name string
+}
+
+// Name is that of the caller's key, and empty if the guard is open.
+func (c Caller) Name() string { return c.name }
+
+// Anonymous reports whether the caller has shown no key where keys count.
+func (c Caller) Anonymous() bool { return !c.guard.Open() && c.accessKey == cluster.Anonymous }
+
+// Context returns the context to give to the gateway, which records who commits.
+func (c Caller) Context(ctx context.Context) context.Context { return gateway.WithCaller(ctx, c.name) }
+
+// Has reports whether the caller's own key has a right, by what this node knows now.
+func (c Caller) Has(right Right, namespace string) bool {
+	return c.guard.Open() || cluster.RightOf(c.guard.maps.Map().Key(c.accessKey), namespace) >= right
+}
+
+// Sees reports whether the caller may read a namespace, be it only because that is public.
+func (c Caller) Sees(namespace string) bool {
+	m := c.guard.maps.Map()
+	return c.Has(Read, namespace) || m.Public(namespace) && !m.Key(c.accessKey).GetRevoked()
+}
+
+// May returns nil if the caller has a right in a namespace. A refusal is the same whether or not that exists.
+// A door asks before it takes a body, and again at the end of a long one.
+func (c Caller) May(ctx context.Context, right Right, namespace string) error {
+	if c.is(ctx, right, func() bool { return c.Has(right, namespace) || right == Read && c.Sees(namespace) }) {
+		return nil
+	}
+	return c.refusal("the right to %s %.80q", verb(right), namespace)
+}
+
+// MayWriteSomewhere is for a body that must be read before it is known where it goes.
+func (c Caller) MayWriteSomewhere(ctx context.Context) error {
+	writer := func() bool {
+		key := c.guard.maps.Map().Key(c.accessKey)
+		return key.GetAdmin() || slices.ContainsFunc(key.GetGrants(), func(g *varvepb.Grant) bool { return g.Right >= Write })
+	}
+	if c.is(ctx, Write, writer) {
+		return nil
+	}
+	return c.refusal("the right to write")
+}
+
+// is asks the root before it says no, since a right may be only moments old, unless it is one that the caller can never have.
+func (c Caller) is(ctx context.Context, right Right, allowed func() bool) bool {
+	if c.guard.Open() {
+		return true
+	}
+	if c.guard.news.keepUp(ctx); allowed() {
+		return true
+	}
+	return (!c.Anonymous() || right == Read) && c.guard.news.catchUp(ctx) && allowed()
+}
+
+// MayRead is May for a read at a ref. What a transaction holds is not published yet, and is for writers only.
+func (c Caller) MayRead(ctx context.Context, namespace, ref string) error {
+	if names.IsTransaction(ref) {
+		return c.May(ctx, Write, namespace)
+	}
+	return c.May(ctx, Read, namespace)
+}
+
+// MayOperate returns nil if the caller is an admin of the whole cluster: of its nodes and its keys.
+func (c Caller) MayOperate() error {
+	if c.guard.Open() || c.guard.maps.Map().Key(c.accessKey).GetAdmin() {
+		return nil
+	}
+	return c.refusal("the rights of the cluster's admin")
+}
+
+// HasKey returns nil unless the caller is anonymous.
+func (c Caller) HasKey() error {
+	if c.Anonymous() {
+		return c.refusal("a key")
+	}
+	return nil
+}
+
+func (c Caller) refusal(needed string, args ...any) error {
+	switch {
+	case c.Anonymous():
+		return errs.New(errs.Denied, "no access key was given, and this needs "+needed, args...)
+	case c.guard.maps.Map().Key(c.accessKey).GetRevoked():
+		return errRevoked()
+	}
+	return errs.New(errs.Denied, "key %s lacks "+needed, append([]any{c.name}, args...)...)
+}
+
+func verb(right Right) string {
+	if right == Admin {
+		return "administer"
+	}
+	return strings.ToLower(right.String())
+}

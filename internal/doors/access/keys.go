@@ -1,0 +1,149 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	nonceBytes = 16
+	// maxRaces is how often a change is made again because another to the same key came first.
+	maxRaces = 64
+)
+
+// CreateKey makes a key. Its access key is a hash of the nonce, so that a retry finds it, and yet no admin can have
+// the secret of another's key told again.
+func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*varvepb.Key, error) {
+	nonce := r.Nonce
+	if len(nonce) == 0 {
+		nonce = []byte(rand.Text())
+	} else if len(nonce) != nonceBytes {
+		return nil, errs.New(errs.Invalid, "a key's nonce has %d bytes", nonceBytes)
+	}
+	sum := sha256.Sum256(nonce)
+	made := cluster.Granted(&clusterpb.Key{AccessKey: "VK" + base32.StdEncoding.EncodeToString(sum[:])[:18], Name: r.Name, Admin: r.Admin}, r.Grants...)
+	key, err := g.change(ctx, func(m *cluster.Map) (*clusterpb.Key, error) {
+		earlier := m.Key(made.AccessKey)
+		if earlier != nil && (earlier.Name != made.Name || earlier.Revoked) {
+			return nil, errs.New(errs.Conflict, "the nonce has made another key, or one that has since been revoked")
+		}
+		return cmp.Or(earlier, made), nil
+	})
+	if err == nil {
+		key.SecretKey = g.Secret(key.AccessKey)
+	}
+	return key, err
+}
+
+// UpdateKey changes a key's rights in the namespaces that the request names.
+func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*varvepb.Key, error) {
+	return g.change(ctx, func(m *cluster.Map) (*clusterpb.Key, error) {
+		key, err := find(m.KeyNamed(r.Name), r.Name)
+		if err != nil {
+			return nil, err
+		}
+		return cluster.Granted(key, r.Grants...), nil
+	})
+}
+
+// RevokeKey ends a key for good. Its name may be given to another.
+func (g *Guard) RevokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest) (*varvepb.Key, error) {
+	accessKey := r.AccessKey
+	return g.change(ctx, func(m *cluster.Map) (*clusterpb.Key, error) {
+		accessKey = cmp.Or(accessKey, m.KeyNamed(r.Name).GetAccessKey())
+		key, err := find(m.Key(accessKey), cmp.Or(r.Name, r.AccessKey))
+		if err != nil {
+			return nil, err
+		}
+		return &clusterpb.Key{AccessKey: key.AccessKey, Name: key.Name, Revoked: true, Epoch: key.Epoch}, nil
+	})
+}
+
+// find hides the key of anonymous callers, which only SetPublic changes.
+func find(key *clusterpb.Key, name string) (*clusterpb.Key, error) {
+	if key.GetAccessKey() == cluster.Anonymous {
+		if err := names.CheckKey(name); err != nil {
+			return nil, err
+		}
+		return nil, errs.New(errs.NotFound, "there is no key %.80q", name)
+	}
+	return key, nil
+}
+
+// SetPublic opens a namespace to anonymous readers, or closes it again.
+func (g *Guard) SetPublic(ctx context.Context, r *varvepb.SetPublicRequest) (*varvepb.SetPublicResponse, error) {
+	grant := &varvepb.Grant{Namespace: r.Namespace}
+	if r.Public {
+		grant.Right = Read
+	}
+	_, err := g.change(ctx, func(m *cluster.Map) (*clusterpb.Key, error) {
+		if m.Namespace(r.Namespace) == nil {
+			return nil, cmp.Or(names.CheckNamespace(r.Namespace), error(errs.New(errs.NotFound, "there is no namespace %.80q", r.Namespace)))
+		}
+		return cluster.Granted(m.Key(cluster.Anonymous), grant), nil
+	})
+	return &varvepb.SetPublicResponse{}, err
+}
+
+// ListKeys reads the root's keys.
+func (g *Guard) ListKeys(ctx context.Context, _ *varvepb.ListKeysRequest) (*varvepb.ListKeysResponse, error) {
+	if _, err := g.root.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	list := &varvepb.ListKeysResponse{}
+	for _, key := range g.maps.Map().Keys() {
+		if !key.Revoked && key.AccessKey != cluster.Anonymous {
+			list.Keys = append(list.Keys, describe(key))
+		}
+	}
+	slices.SortFunc(list.Keys, func(a, b *varvepb.Key) int { return cmp.Compare(a.Name, b.Name) })
+	return list, nil
+}
+
+// change makes the root's record of a key what `want` says, given the newest map. A conflict may be with this very
+// change, applied twice, so only a look at the map tells what it means.
+func (g *Guard) change(ctx context.Context, want func(*cluster.Map) (*clusterpb.Key, error)) (*varvepb.Key, error) {
+	if g.Open() {
+		return nil, errs.New(errs.Invalid, "this cluster runs without a token, so it has no keys and is open to all; start its nodes with --token-file")
+	}
+	var refused *clusterpb.Key
+	var refusal error
+	for range maxRaces {
+		if _, err := g.root.Refresh(ctx); err != nil {
+			return nil, meta.Doubt(refused != nil).Explain(err)
+		}
+		m := g.maps.Map()
+		key, err := want(m)
+		switch {
+		case err != nil:
+			return nil, err
+		case proto.Equal(key, m.Key(key.AccessKey)):
+			return describe(key), nil
+		case proto.Equal(key, refused):
+			return nil, refusal
+		}
+		_, err = g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}})
+		if !errs.Is(err, errs.Conflict) {
+			return describe(key), err
+		}
+		refused, refusal = key, err
+	}
+	return nil, errs.New(errs.Unknown, "the key is being changed by too many at once; it is safe to ask again")
+}
+
+func describe(key *clusterpb.Key) *varvepb.Key {
+	return &varvepb.Key{Name: key.Name, AccessKey: key.AccessKey, Admin: key.Admin, Grants: key.Grants}
+}

@@ -1,0 +1,106 @@
+package access
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A gateway in use asks the root this often, in the background. Changes of the map usually reach it in
+	// milliseconds, but through other nodes, which may be cut off while the root is not.
+	askEvery = 3 * time.Second
+	// After staleAfter without asking, as when the gateway has been idle or paused, a request waits for the answer.
+	staleAfter = 8 * time.Second
+	// That wait is all that a root which is down costs a request.
+	stalePatience = 250 * time.Millisecond
+	// A request that would otherwise be refused waits longer.
+	refusalPatience = 2 * time.Second
+	// askGap bounds the work that refused requests can make for the root.
+	askGap = 100 * time.Millisecond
+)
+
+// news brings this node's map up to the root's, with one question under way at a time.
+type news struct {
+	root RootGroup
+	// askedAt is when the last question that has ended began, or nil.
+	askedAt atomic.Pointer[time.Time]
+
+	mu sync.Mutex
+	// current is under way, and next begins once it has ended. Either may be nil.
+	current, next *question
+}
+
+type question struct {
+	began    time.Time
+	ended    chan struct{}
+	answered bool
+}
+
+// keepUp costs one look at the clock, unless the map is due to be checked.
+func (n *news) keepUp(ctx context.Context) {
+	age := staleAfter
+	if at := n.askedAt.Load(); at != nil {
+		age = time.Since(*at)
+	}
+	if age < askEvery {
+		return
+	}
+	n.mu.Lock()
+	if n.current == nil {
+		n.begin(&question{ended: make(chan struct{})})
+	}
+	q := n.current
+	n.mu.Unlock()
+	if age >= staleAfter {
+		q.await(ctx, stalePatience-time.Since(q.began))
+	}
+}
+
+// catchUp reports whether the map now holds all that the root had done when it was called.
+func (n *news) catchUp(ctx context.Context) bool {
+	n.mu.Lock()
+	q := n.next
+	if q == nil {
+		q = &question{ended: make(chan struct{})}
+	}
+	if n.current == nil {
+		n.begin(q)
+	} else {
+		n.next = q
+	}
+	n.mu.Unlock()
+	return q.await(ctx, refusalPatience)
+}
+
+// begin needs the lock.
+func (n *news) begin(q *question) {
+	q.began, n.current, n.next = time.Now(), q, nil
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), refusalPatience)
+		defer cancel()
+		_, err := n.root.Refresh(ctx)
+		q.answered = err == nil
+		n.askedAt.Store(&q.began)
+		close(q.ended)
+		time.Sleep(askGap - time.Since(q.began))
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.current = nil; n.next != nil {
+			n.begin(n.next)
+		}
+	}()
+}
+
+func (q *question) await(ctx context.Context, patience time.Duration) (answered bool) {
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-q.ended:
+		return q.answered
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return false
+}

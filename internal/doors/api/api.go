@@ -1,0 +1,250 @@
+// Package api is the native door onto the gateway: HTTP, as proto/varvepb/varve.proto describes it.
+// It translates, asks access who may, and decides nothing else.
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/internal/doors/patient"
+	"github.com/tidewater-imaging/varve/internal/fleet/admin"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// Only a Commit, which may hold many changes and their bytes, has a body of any size.
+	maxRequestBytes = 64 << 10
+	maxCommitBytes  = 16 << 20
+	commitBytesHeld = 3 * maxCommitBytes
+	// An empty message costs two bytes to send and a hundred to decode, so their number is bounded too.
+	maxMessagesInRequest = 100_000
+)
+
+type door struct {
+	gateway     *gateway.Gateway
+	guard       *access.Guard
+	log         *slog.Logger
+	methods     map[string]endpoint
+	commitBytes *admission.Shares
+	readers     sync.Pool // of *bufio.Reader
+}
+
+// New returns the handler of everything under /v1/ except Init, which a node answers before it has a gateway.
+func New(g *gateway.Gateway, f *admin.Fleet, guard *access.Guard, log *slog.Logger) http.Handler {
+	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld)}
+	d.methods = d.listMethods(f)
+	d.readers.New = func() any { return bufio.NewReaderSize(nil, readBufferBytes) }
+	return d
+}
+
+// ServeHTTP routes by hand, since a ServeMux would redirect "a/../b" to another file instead of refusing it.
+func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	route, rest, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
+	if wantsProcessing(r) {
+		p := newProcessing(w)
+		defer p.begin()
+		w = p
+	}
+	caller, err := d.guard.Basic(r)
+	switch {
+	case err != nil:
+	case route == "files" && (r.Method == http.MethodGet || r.Method == http.MethodHead):
+		err = d.getFile(w, r, caller, rest)
+	case route == "files" && r.Method == http.MethodPut:
+		err = d.putFile(w, r, caller, rest)
+	case route == "publish" && r.Method == http.MethodPost:
+		err = d.publish(w, r, caller, rest)
+	case d.methods[route] != nil && rest == "":
+		err = d.methods[route](d, w, r, caller)
+	default:
+		err = errs.New(errs.Invalid, "the API has no %.20q at %.80q", r.Method, r.URL.Path)
+	}
+	if err != nil {
+		WriteError(w, r, err)
+	}
+}
+
+// message is a pointer to a generated type.
+type message[T any] interface {
+	*T
+	proto.Message
+}
+
+// endpoint serves one method of the API, in JSON or in binary.
+type endpoint func(*door, http.ResponseWriter, *http.Request, access.Caller) error
+
+// Method serves a method whose caller has been checked already.
+func Method[Req, Resp any, In message[Req], Out message[Resp]](serve func(context.Context, In) (Out, error)) http.Handler {
+	unchecked := method(serve, func(context.Context, access.Caller, In) error { return nil })
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := unchecked(nil, w, r, access.Caller{}); err != nil {
+			WriteError(w, r, err)
+		}
+	})
+}
+
+func method[Req, Resp any, In message[Req], Out message[Resp]](serve func(context.Context, In) (Out, error), allowed rule[In]) endpoint {
+	return methodUpTo(maxRequestBytes, serve, allowed)
+}
+
+func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64, serve func(context.Context, In) (Out, error), allowed rule[In]) endpoint {
+	return func(d *door, w http.ResponseWriter, r *http.Request, caller access.Caller) error {
+		request := In(new(Req))
+		if err := readRequest(w, r, request, maxBytes); err != nil {
+			return err
+		}
+		if err := allowed(r.Context(), caller, request); err != nil {
+			return err
+		}
+		switch request := any(request).(type) {
+		case inNamespace:
+			d.nameGateways(w, request.GetNamespace())
+		case *varvepb.GetNamespaceRequest:
+			d.nameGateways(w, request.Name)
+		}
+		response, err := serve(caller.Context(r.Context()), request)
+		if err == nil {
+			writeMessage(w, wantsBinary(r), http.StatusOK, response)
+		}
+		return err
+	}
+}
+
+// nameGateways tells a caller that may use a namespace where its small requests should go.
+func (d *door) nameGateways(w http.ResponseWriter, namespace string) {
+	named := d.gateway.HomeGateways(namespace)
+	if p, is := w.(*processing); is {
+		p.gateways = named
+	} else if named != nil {
+		w.Header()[varvepb.HeaderGateways] = named
+	}
+}
+
+func readRequest(w http.ResponseWriter, r *http.Request, request proto.Message, maxBytes int64) error {
+	if r.Method != http.MethodPost {
+		return errs.New(errs.Invalid, "a method is called with POST")
+	}
+	body, err := io.ReadAll(io.LimitReader(patient.Body(w, r), maxBytes+1))
+	binary := r.Header.Get("Content-Type") == varvepb.ContentType
+	switch {
+	case err != nil:
+	case int64(len(body)) > maxBytes:
+		return errs.New(errs.Invalid, "the request is larger than %d bytes", maxBytes)
+	case countMessages(body, binary) > maxMessagesInRequest:
+		return errs.New(errs.Invalid, "the request has too many parts; split it")
+	case binary:
+		err = cmp.Or(proto.Unmarshal(body, request), checkKnown(body, request.ProtoReflect().Descriptor()))
+	case len(body) > 0:
+		err = protojson.Unmarshal(body, request)
+	}
+	if err != nil {
+		return errs.From(patient.ReadFailure(err), errs.Invalid)
+	}
+	return nil
+}
+
+// admitCommit bounds the memory of the Commit bodies that are being read. Only its body says where a commit goes,
+// so it is read from those who may write somewhere.
+func (d *door) admitCommit(next endpoint) endpoint {
+	return func(_ *door, w http.ResponseWriter, r *http.Request, caller access.Caller) error {
+		if err := caller.MayWriteSomewhere(r.Context()); err != nil {
+			return err
+		}
+		size := int64(maxCommitBytes)
+		if r.ContentLength >= 0 {
+			size = min(size, r.ContentLength)
+		}
+		flow := admission.Flow{Key: gateway.CallerOf(caller.Context(r.Context()))}
+		if err := d.commitBytes.Take(r.Context(), flow, size, 0); err != nil {
+			return err
+		}
+		defer d.commitBytes.Give(flow, size)
+		body, watched := patient.Body(w, r), *r
+		body.Stalled, watched.Body = d.dropStalledCommit, io.NopCloser(body)
+		return next(d, w, &watched, caller)
+	}
+}
+
+func (d *door) dropStalledCommit() error {
+	if d.commitBytes.Wanted() {
+		return errs.New(errs.Overloaded, "the commit had stalled while others waited for the gateway's memory; nothing was applied")
+	}
+	return nil
+}
+
+func (d *door) commit(ctx context.Context, r *varvepb.CommitRequest) (*varvepb.Outcome, error) {
+	size := 0
+	for _, change := range r.Changes {
+		size += len(change.GetPut().GetContent())
+	}
+	p, err := d.gateway.Begin(ctx, gateway.Destination{Namespace: r.Namespace, Transaction: r.Transaction, Protection: r.Protection}, int64(size))
+	if err != nil {
+		return nil, err
+	}
+	defer p.Close()
+	for _, change := range r.Changes {
+		var content gateway.Content
+		if put := change.GetPut(); put != nil {
+			content, put.Content = gateway.Whole{Reader: bytes.NewReader(put.Content)}, nil
+		}
+		if err := p.Add(change, content); err != nil {
+			return nil, err
+		}
+	}
+	return p.Commit(r.Options)
+}
+
+func wantsBinary(r *http.Request) bool {
+	// The Content-Type of a PUT is the file's own.
+	return r.Header.Get("Accept") == varvepb.ContentType || r.Method == http.MethodPost && r.Header.Get("Content-Type") == varvepb.ContentType
+}
+
+// WriteError replies with a Failure. An error without a code promises nothing, and so is unknown.
+func WriteError(w http.ResponseWriter, r *http.Request, err error) {
+	e := errs.From(err, errs.Unknown)
+	writeError(w, r, errs.HTTPStatus(e.Code), e)
+}
+
+func writeError(w http.ResponseWriter, r *http.Request, status int, e *errs.Error) {
+	patient.LimitLeftovers(w, r)
+	if e.Code == errs.Overloaded {
+		patient.Drain(r)
+	}
+	if e.RetryAfterMs > 0 {
+		w.Header().Set("Retry-After", strconv.Itoa(int(e.RetryAfterMs+999)/1000))
+	}
+	e = e.CloneVT()
+	e.Message = strings.ToValidUTF8(e.Message, "?")
+	writeMessage(w, wantsBinary(r), status, &varvepb.Failure{Error: e})
+}
+
+func writeMessage(w http.ResponseWriter, binary bool, status int, m proto.Message) {
+	contentType, marshal := varvepb.ContentType, proto.Marshal
+	if !binary {
+		contentType, marshal = "application/json", protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal
+	}
+	body, err := marshal(m)
+	if err != nil {
+		// The request may have been applied, and no reply at all says just that.
+		panic(http.ErrAbortHandler)
+	}
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = patient.Writer(w).Write(body) // The client has gone, and will ask again.
+}

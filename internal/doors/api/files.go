@@ -1,0 +1,203 @@
+package api
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/internal/doors/patient"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Caller, address string) error {
+	where, path, _ := strings.Cut(address, "/")
+	namespace, ref, err := splitRef(where)
+	if err != nil {
+		return err
+	}
+	allowed := func() error { return caller.MayRead(r.Context(), namespace, ref) }
+	if err := allowed(); err != nil {
+		return err
+	}
+	d.nameGateways(w, namespace)
+	asked := r.Header.Get("Range")
+	part, err := gateway.ParseRange(asked)
+	if err != nil {
+		return err
+	}
+	open := d.gateway.Open
+	if r.Method == http.MethodHead {
+		open = d.gateway.Peek
+	}
+	etag := strings.Trim(r.Header.Get("If-Match"), `"*`)
+	download, err := open(caller.Context(r.Context()), gateway.Address{Namespace: namespace, Ref: ref, Path: path, Range: part, Etag: etag})
+	if err != nil {
+		return err
+	}
+	defer download.Close()
+	if asked != "" && download.Length == 0 {
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", download.File.Size))
+		writeError(w, r, http.StatusRequestedRangeNotSatisfiable, errs.New(errs.Invalid, "the range lies outside the file's %d bytes", download.File.Size))
+		return nil
+	}
+	reply := &fileReply{w: w, download: download, partial: asked != "", allowed: allowed}
+	if r.Method == http.MethodGet {
+		err = download.Send(r.Context(), reply)
+	}
+	switch {
+	case err == nil:
+		reply.start()
+		return nil
+	case reply.started:
+		d.log.Debug("a download broke off", "address", address, "error", err)
+		// The body falls short of its length, which is the only way left to say so.
+		panic(http.ErrAbortHandler)
+	}
+	return errs.From(err, errs.Unavailable)
+}
+
+// fileReply holds its headers back until there are verified bytes to send, so that an early failure
+// can still be an error.
+type fileReply struct {
+	w                http.ResponseWriter
+	download         *gateway.Download
+	partial, started bool
+	// allowed is asked as the bytes go, so that a long download ends with its key.
+	allowed func() error
+}
+
+func (f *fileReply) Write(data []byte) (int, error) {
+	if err := f.allowed(); err != nil {
+		return 0, err
+	}
+	f.start()
+	return patient.Writer(f.w).Write(data)
+}
+
+func (f *fileReply) start() {
+	if f.started {
+		return
+	}
+	f.started = true
+	d, h := f.download, f.w.Header()
+	h.Set("Content-Type", cmp.Or(d.File.ContentType, "application/octet-stream"))
+	h.Set("Content-Length", strconv.FormatUint(d.Length, 10))
+	h.Set("Accept-Ranges", "bytes")
+	h.Set("Last-Modified", time.UnixMilli(d.File.ModifiedUnixMs).UTC().Format(http.TimeFormat))
+	h.Set("Etag", `"`+d.File.Etag+`"`)
+	// Whatever type a file claims, a browser must not run it.
+	h.Set("Content-Security-Policy", "sandbox")
+	h.Set(varvepb.HeaderAt, strconv.FormatUint(d.At, 10))
+	h.Set(varvepb.HeaderVersion, strconv.FormatUint(d.File.Version, 10))
+	if len(d.File.Metadata) > 0 {
+		values := url.Values{}
+		for name, value := range d.File.Metadata {
+			values.Set(name, value)
+		}
+		h.Set(varvepb.HeaderMetadata, values.Encode())
+	}
+	if !f.partial {
+		f.w.WriteHeader(http.StatusOK)
+		return
+	}
+	h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", d.Offset, d.Offset+d.Length-1, d.File.Size))
+	f.w.WriteHeader(http.StatusPartialContent)
+}
+
+func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Caller, address string) error {
+	where, path, _ := strings.Cut(address, "/")
+	query, size, err := readQuery(r, "protection", "message", "author", "if_absent", "if_version", "if_head")
+	if err != nil {
+		return err
+	}
+	change, options, err := describePut(r, query, path)
+	if err != nil {
+		return err
+	}
+	p, err := d.begin(w, r, caller, where, query, size)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	body := patient.Body(w, r)
+	body.Stalled = p.Stalled
+	var content io.Reader = body
+	if want := r.Header.Get(varvepb.HeaderSHA256); want != "" {
+		content = hashedBody{content, sha256.New(), want}
+	}
+	if err := p.Add(change, gateway.Whole{Reader: content}); err != nil {
+		return err
+	}
+	outcome, err := commitIfAllowed(r, caller, where, p, options)
+	if err == nil {
+		writeMessage(w, wantsBinary(r), http.StatusOK, outcome)
+	}
+	return err
+}
+
+func describePut(r *http.Request, query url.Values, path string) (*varvepb.Change, *varvepb.CommitOptions, error) {
+	for _, name := range []string{"If-Match", "If-None-Match", "Content-Range"} {
+		if r.Header.Get(name) != "" {
+			return nil, nil, errs.New(errs.Invalid, "a PUT does not take %s; its conditions are if_absent, if_version and if_head", name)
+		}
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
+		return nil, nil, errs.New(errs.Invalid, "a PUT does not take Content-Encoding: the body is stored as it is, so decode it first, or leave the header out")
+	}
+	metadata, err := url.ParseQuery(r.Header.Get(varvepb.HeaderMetadata))
+	put := &varvepb.Put{ContentType: r.Header.Get("Content-Type"), Metadata: map[string]string{}}
+	for name := range metadata {
+		put.Metadata[name] = metadata.Get(name)
+	}
+	number := func(name string) *uint64 {
+		if !query.Has(name) {
+			return nil
+		}
+		n, parseErr := strconv.ParseUint(query.Get(name), 10, 64)
+		err = errors.Join(err, parseErr)
+		return &n
+	}
+	change := &varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: put}, IfVersion: number("if_version")}
+	options := &varvepb.CommitOptions{
+		Message: query.Get("message"), Author: query.Get("author"),
+		IdempotencyKey: r.Header.Get(varvepb.HeaderIdempotencyKey), IfHead: number("if_head"),
+	}
+	absent, parseErr := strconv.ParseBool(cmp.Or(query.Get("if_absent"), strconv.FormatBool(query.Has("if_absent"))))
+	if absent && change.IfVersion != nil {
+		parseErr = errors.New("if_absent and if_version exclude each other")
+	} else if absent {
+		change.IfVersion = new(uint64(0))
+	}
+	if err = errors.Join(err, parseErr); err != nil {
+		return nil, nil, errs.New(errs.Invalid, "malformed condition or metadata: %v", err)
+	}
+	return change, options, nil
+}
+
+// hashedBody reports its end only if it had the SHA-256 that its sender gave.
+type hashedBody struct {
+	body io.Reader
+	sum  hash.Hash
+	want string
+}
+
+func (h hashedBody) Read(buffer []byte) (int, error) {
+	n, err := h.body.Read(buffer)
+	h.sum.Write(buffer[:n])
+	if errors.Is(err, io.EOF) && !strings.EqualFold(hex.EncodeToString(h.sum.Sum(nil)), h.want) {
+		err = errs.New(errs.Invalid, "the body fails its checksum; nothing was applied")
+	}
+	return n, err
+}

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/internal/fleet/admin"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// rule says whether a caller may make a request. No method can be listed without one.
+type rule[In any] func(context.Context, access.Caller, In) error
+
+func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
+	g := d.gateway
+	return map[string]endpoint{
+		"Status":     method(f.Status, operator),
+		"ListNodes":  method(f.ListNodes, operator),
+		"DrainNode":  method(f.DrainNode, operator),
+		"GetDrain":   method(f.GetDrain, operator),
+		"RemoveNode": method(f.RemoveNode, operator),
+		"OkToStop":   method(f.OkToStop, operator),
+		"CreateKey":  method(d.guard.CreateKey, operator),
+		"UpdateKey":  method(d.guard.UpdateKey, operator),
+		"RevokeKey":  method(d.guard.RevokeKey, operator),
+		"ListKeys":   method(d.guard.ListKeys, operator),
+
+		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),
+		"UpdateNamespace": method(g.UpdateNamespace, named[*varvepb.UpdateNamespaceRequest](access.Admin)),
+		"DeleteNamespace": method(g.DeleteNamespace, named[*varvepb.DeleteNamespaceRequest](access.Admin)),
+		"SetPublic":       method(d.guard.SetPublic, owner),
+		"DeleteSnapshot":  method(g.DeleteSnapshot, owner),
+		"Audit":           method(g.Audit, owner),
+
+		"Commit":            d.admitCommit(methodUpTo(maxCommitBytes, d.commit, writer)),
+		"FindBlocks":        method(g.FindBlocks, writer),
+		"CommitTransaction": method(g.CommitTransaction, writer),
+		"ListTransactions":  method(g.ListTransactions, lister),
+		"CreateSnapshot":    method(g.CreateSnapshot, writer),
+		"Settle":            method(g.Settle, writer),
+
+		"BeginTransaction": method(g.BeginTransaction, beginner),
+		"RenewTransaction": method(g.RenewTransaction, d.holder),
+		"AbortTransaction": method(g.AbortTransaction, d.holder),
+
+		"GetNamespace":   method(g.GetNamespace, named[*varvepb.GetNamespaceRequest](access.Read)),
+		"Stat":           method(g.Stat, readerAtRef),
+		"List":           method(g.List, readerAtRef),
+		"Log":            method(g.Log, readerAtRef),
+		"Diff":           method(g.Diff, readerAtBothRefs),
+		"ListSnapshots":  method(g.ListSnapshots, reader),
+		"ListLost":       method(g.ListLost, reader),
+		"ListNamespaces": (*door).listNamespaces,
+	}
+}
+
+type inNamespace interface{ GetNamespace() string }
+
+type atRef interface {
+	inNamespace
+	GetRef() string
+}
+
+func operator[In any](_ context.Context, c access.Caller, _ In) error { return c.MayOperate() }
+
+func named[In interface{ GetName() string }](right access.Right) rule[In] {
+	return func(ctx context.Context, c access.Caller, r In) error { return c.May(ctx, right, r.GetName()) }
+}
+
+func owner[In inNamespace](ctx context.Context, c access.Caller, r In) error {
+	return c.May(ctx, access.Admin, r.GetNamespace())
+}
+
+func writer[In inNamespace](ctx context.Context, c access.Caller, r In) error {
+	return c.May(ctx, access.Write, r.GetNamespace())
+}
+
+func reader[In inNamespace](ctx context.Context, c access.Caller, r In) error {
+	return c.May(ctx, access.Read, r.GetNamespace())
+}
+
+func readerAtRef[In atRef](ctx context.Context, c access.Caller, r In) error {
+	return c.MayRead(ctx, r.GetNamespace(), r.GetRef())
+}
+
+func readerAtBothRefs(ctx context.Context, c access.Caller, r *varvepb.DiffRequest) error {
+	if err := c.MayRead(ctx, r.Namespace, r.FromRef); err != nil {
+		return err
+	}
+	return c.MayRead(ctx, r.Namespace, r.ToRef)
+}
+
+// lister lets a reader see the branches, which it may read.
+func lister(ctx context.Context, c access.Caller, r *varvepb.ListTransactionsRequest) error {
+	if r.Branches {
+		return reader(ctx, c, r)
+	}
+	return writer(ctx, c, r)
+}
+
+// onlyReads leaves out those to whom a namespace is merely public, who must not be able to use up its transactions.
+func onlyReads(c access.Caller, namespace string) bool {
+	return !c.Anonymous() && c.Has(access.Read, namespace) && !c.Has(access.Write, namespace)
+}
+
+// beginner lets a reader hold the version that it reads. The hold bears the key's name, by which holder knows it.
+func beginner(ctx context.Context, c access.Caller, r *varvepb.BeginTransactionRequest) error {
+	if !r.ReadOnly || !onlyReads(c, r.Namespace) {
+		return writer(ctx, c, r)
+	}
+	r.Author = c.Name()
+	return readerAtRef(ctx, c, r)
+}
+
+// holder lets a reader renew and end its own holds, and no other transaction.
+func (d *door) holder(ctx context.Context, c access.Caller, r *varvepb.TransactionRequest) error {
+	if !onlyReads(c, r.Namespace) {
+		return writer(ctx, c, r)
+	}
+	open, err := d.gateway.ListTransactions(ctx, &varvepb.ListTransactionsRequest{Namespace: r.Namespace})
+	own := func(t *varvepb.Transaction) bool {
+		return t.Ref == r.Transaction && t.State == "read-only" && t.Author == c.Name()
+	}
+	if err != nil || slices.ContainsFunc(open.Transactions, own) {
+		return err
+	}
+	return writer(ctx, c, r)
+}
+
+// listNamespaces shows a key the namespaces that it may read.
+func (d *door) listNamespaces(w http.ResponseWriter, r *http.Request, c access.Caller) error {
+	visible := func(ctx context.Context, r *varvepb.ListNamespacesRequest) (*varvepb.ListNamespacesResponse, error) {
+		list, err := d.gateway.ListNamespaces(ctx, r)
+		if err == nil {
+			list.Namespaces = slices.DeleteFunc(list.Namespaces, func(ns *varvepb.Namespace) bool { return !c.Sees(ns.Name) })
+		}
+		return list, err
+	}
+	return method(visible, func(context.Context, access.Caller, *varvepb.ListNamespacesRequest) error { return c.HasKey() })(d, w, r, c)
+}

@@ -1,0 +1,111 @@
+package console
+
+import (
+	"encoding/base64"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// pageRows bounds every list, so that a folder of any size costs the same to open.
+const pageRows = 100
+
+func (v *visit) home() error {
+	if v.Namespace = strings.TrimSpace(v.Value("namespace")); v.Namespace != "" {
+		if err := names.CheckNamespace(v.Namespace); err != nil {
+			v.Namespace = ""
+			return err
+		}
+		return v.redirect(v.Link("files"))
+	}
+	if v.Anonymous() {
+		return v.show("sign-in", nil)
+	}
+	list, err := call[varvepb.ListNamespacesResponse](v, "ListNamespaces", &varvepb.ListNamespacesRequest{})
+	if err != nil {
+		return err
+	}
+	return v.show("namespaces", list)
+}
+
+func (v *visit) files() error {
+	from, err := v.cursor()
+	if err != nil {
+		return err
+	}
+	list, err := call[varvepb.ListResponse](v, "List", &varvepb.ListRequest{
+		Namespace: v.Namespace, Ref: v.Ref, Prefix: v.Path + v.Value("starts"), From: from, Limit: pageRows,
+	})
+	if err != nil {
+		return err
+	}
+	return v.show("files", list)
+}
+
+func (v *visit) log() error {
+	from, _ := strconv.ParseUint(v.Value("page"), 10, 64) // Anything else means the first page.
+	log, err := call[varvepb.LogResponse](v, "Log", &varvepb.LogRequest{Namespace: v.Namespace, Ref: v.Ref, Path: v.Path, From: from, Limit: pageRows})
+	if err != nil {
+		return err
+	}
+	return v.show("log", log)
+}
+
+func (v *visit) diff() error {
+	from, err := v.cursor()
+	if err != nil {
+		return err
+	}
+	fromRef := strings.TrimSpace(v.Value("from"))
+	if fromRef == "" {
+		return v.show("diff", nil)
+	}
+	diff, err := call[varvepb.DiffResponse](v, "Diff", &varvepb.DiffRequest{
+		Namespace: v.Namespace, FromRef: fromRef, ToRef: v.Ref, Prefix: v.Path, From: from, Limit: pageRows,
+	})
+	if err != nil {
+		return err
+	}
+	return v.show("diff", struct {
+		*varvepb.DiffResponse
+		From, To string
+	}{diff, steady(fromRef, diff.FromVersion), v.Steady(diff.ToVersion)})
+}
+
+func (v *visit) cursor() ([]byte, error) {
+	from, err := base64.RawURLEncoding.DecodeString(v.Value("page"))
+	if err != nil {
+		return nil, errs.New(errs.Invalid, "the link to this page is broken")
+	}
+	return from, nil
+}
+
+// steady returns a ref that the next commit does not change, given the version that `ref` has just picked.
+func steady(ref string, at uint64) string {
+	if names.IsMoving(ref) {
+		return names.VersionRef(at)
+	}
+	return ref
+}
+
+// Steady is for next pages, downloads and pins, which must be of the version that the visitor sees.
+func (v *visit) Steady(at uint64) string { return steady(v.Ref, at) }
+
+func isFolder(path string) bool { return path == "" || strings.HasSuffix(path, "/") }
+
+// crumb is one step of a path.
+type crumb struct{ Name, Path string }
+
+// Crumbs returns the folders down to the visit's path, and that itself.
+func (v *visit) Crumbs() (crumbs []crumb) {
+	end := 0
+	for name := range strings.SplitAfterSeq(v.Path, "/") {
+		if end += len(name); name != "" {
+			crumbs = append(crumbs, crumb{strings.TrimSuffix(name, "/"), v.Path[:end]})
+		}
+	}
+	return crumbs
+}

@@ -1,0 +1,35 @@
+package console
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+type clusterPage struct{ *varvepb.StatusResponse }
+
+func (v *visit) cluster() error {
+	status, err := call[varvepb.StatusResponse](v, "Status", &varvepb.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	return v.show("cluster", clusterPage{status})
+}
+
+// NodesIn returns a zone's nodes.
+func (p clusterPage) NodesIn(zone string) []*varvepb.Node {
+	return slices.DeleteFunc(slices.Clone(p.Nodes), func(node *varvepb.Node) bool { return node.Zone != zone })
+}
+
+// State is one word for a node.
+func (p clusterPage) State(node *varvepb.Node) string {
+	switch {
+	case !node.Up:
+		return "down"
+	case slices.Contains(p.NodesSilent, node.Name):
+		return "silent"
+	case node.Draining:
+		return "draining"
+	}
+	return "up"
+}

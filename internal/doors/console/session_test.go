@@ -1,0 +1,25 @@
+package console
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+)
+
+func TestASessionEndsAndCannotBeAltered(t *testing.T) {
+	d := &door{guard: access.New(nil, nil, nil)}
+	session := d.session("VKONE", 1000)
+	if key := d.provedKey(session, time.Unix(999, 0)); key != "VKONE" {
+		t.Errorf("a sound session proves %q", key)
+	}
+	if key := d.provedKey(session, time.Unix(1000, 0)); key != "" {
+		t.Errorf("a session that has ended proves %q", key)
+	}
+	for _, forged := range []string{"", "1000.VKONE", "1000.VKONE.", "1" + session, strings.Replace(session, "ONE", "TWO", 1)} {
+		if key := d.provedKey(forged, time.Unix(999, 0)); key != "" {
+			t.Errorf("%q proves %q", forged, key)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+// Package patient is how long every door waits for a client: for as long as its bytes keep moving, and no longer.
+package patient
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+const (
+	// A client that moves no bytes for this long is dropped, since it holds a gateway's memory.
+	clientPatience  = 60 * time.Second
+	writeChunkBytes = 1 << 20
+	// A client has stalled if it keeps a door waiting for stallPatience over one stride of its body.
+	stallPatience = 4 * time.Second
+	strideBytes   = 256 << 10
+	// leftoverPatience is for the rest of a body that nobody wants.
+	leftoverPatience = 2 * time.Second
+	// drainBytes covers what the client library sends without asking first.
+	drainBytes = 2 << 20
+)
+
+// LimitLeftovers is for a request that is answered without its body. The server reads on in the hope of using the
+// connection again, and would do so for as long as the client likes.
+func LimitLeftovers(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(leftoverPatience))
+	}
+}
+
+// Drain reads a body that is on its way already, so that a client which is told to try again keeps its connection.
+// The server would do that only for the smallest. It follows LimitLeftovers.
+func Drain(r *http.Request) {
+	if r.ContentLength > 0 && r.ContentLength <= drainBytes && r.Header.Get("Expect") == "" {
+		_, _ = io.Copy(io.Discard, r.Body) // If that fails, the server closes the connection.
+	}
+}
+
+// Reader reads a request's body for as long as it keeps coming. Every failure has a code, so
+// that none can be taken for the body's end.
+type Reader struct {
+	// Stalled, if set, is called every so often while a client has all but stopped. It runs only within a Read, which
+	// it ends by returning an error.
+	Stalled func() error
+
+	body    io.Reader
+	control *http.ResponseController
+	// Since the last whole stride, it has waited for so long and got so much.
+	waited time.Duration
+	bytes  int
+
+	mu      sync.Mutex
+	timer   *time.Timer
+	reading bool
+	dropped error
+}
+
+// Body returns the request's.
+func Body(w http.ResponseWriter, r *http.Request) *Reader {
+	return &Reader{body: r.Body, control: http.NewResponseController(w)}
+}
+
+func (p *Reader) Read(buffer []byte) (int, error) {
+	if _, inMemory := p.body.(interface{ Len() int }); inMemory {
+		return p.body.Read(buffer)
+	}
+	began := time.Now()
+	_ = p.control.SetReadDeadline(began.Add(clientPatience))
+	p.watch()
+	n, err := p.body.Read(buffer)
+	if dropped := p.unwatch(); dropped != nil {
+		return 0, dropped
+	}
+	if p.waited, p.bytes = p.waited+time.Since(began), p.bytes+n; p.bytes >= strideBytes {
+		p.waited, p.bytes = 0, 0
+	}
+	if err == nil || errors.Is(err, io.EOF) {
+		// The server goes on reading to see whether the client leaves, and a deadline would end the request.
+		_ = p.control.SetReadDeadline(time.Time{})
+		return n, err
+	}
+	return n, ReadFailure(err)
+}
+
+func (p *Reader) watch() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch p.reading = p.Stalled != nil; {
+	case !p.reading:
+	case p.timer == nil:
+		p.timer = time.AfterFunc(stallPatience-p.waited, p.stall)
+	default:
+		p.timer.Reset(stallPatience - p.waited)
+	}
+}
+
+func (p *Reader) unwatch() (dropped error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.reading {
+		p.reading = false
+		p.timer.Stop()
+	}
+	return p.dropped
+}
+
+func (p *Reader) stall() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.reading {
+		return
+	}
+	if p.dropped = p.Stalled(); p.dropped != nil {
+		_ = p.control.SetReadDeadline(time.Now())
+	} else {
+		p.timer.Reset(stallPatience / 8)
+	}
+}
+
+// ReadFailure gives a code to whatever kept a body from being read.
+func ReadFailure(err error) error {
+	switch {
+	case errs.Code(err) != "":
+		return err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return errs.New(errs.Invalid, "the body stopped coming for %v; nothing was applied", clientPatience)
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return errs.New(errs.Invalid, "the body was cut short; nothing was applied")
+	}
+	return errs.New(errs.Invalid, "the body is malformed (%v); nothing was applied", err)
+}
+
+// patientWriter writes a reply for as long as the client keeps taking it.
+type patientWriter struct {
+	w http.ResponseWriter
+}
+
+// Writer returns the reply's.
+func Writer(w http.ResponseWriter) io.Writer { return patientWriter{w} }
+
+func (p patientWriter) Write(data []byte) (written int, err error) {
+	control := http.NewResponseController(p.w)
+	for written < len(data) && err == nil {
+		var n int
+		_ = control.SetWriteDeadline(time.Now().Add(clientPatience))
+		n, err = p.w.Write(data[written:min(written+writeChunkBytes, len(data))])
+		written += n
+	}
+	return written, err
+}

@@ -1,0 +1,130 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// region is what clients are told if they ask. They may sign for any.
+const region = "us-east-1"
+
+func (r *request) listBuckets() error {
+	limit, err := utils.ParseMaxLimiter(r.query.Get("max-buckets"), utils.LimiterTypeMaxBuckets)
+	if err != nil {
+		return err
+	}
+	all, err := r.gateway.ListNamespaces(r.ctx, &varvepb.ListNamespacesRequest{})
+	if err != nil {
+		return err
+	}
+	result := s3response.ListAllMyBucketsResult{Prefix: r.query.Get("prefix")}
+	result.Owner.ID, result.Owner.DisplayName = r.caller.Name(), r.caller.Name()
+	listed := &result.Buckets.Bucket
+	for _, ns := range all.Namespaces {
+		if !strings.HasPrefix(ns.Name, result.Prefix) || ns.Name <= r.query.Get("continuation-token") || !r.caller.Sees(ns.Name) {
+			continue
+		}
+		if len(*listed) == int(limit) {
+			result.ContinuationToken = (*listed)[limit-1].Name
+			break
+		}
+		*listed = append(*listed, s3response.ListAllMyBucketsEntry{Name: ns.Name, BucketRegion: region, CreationDate: time.Unix(0, 0)})
+	}
+	return r.reply(result)
+}
+
+// checkBucket returns nil if there is such a bucket.
+func (r *request) checkBucket(l location) error {
+	// Any question would do, and this one has a short answer.
+	_, err := r.gateway.ListObjects(r.ctx, l.namespace, l.ref, &pb.ListObjects{Prefix: "/"})
+	return err
+}
+
+func (r *request) headBucket() error {
+	r.w.Header().Set("X-Amz-Bucket-Region", region)
+	return r.checkBucket(r.location)
+}
+
+// createBucket succeeds for one that is there, as S3's first region does. Tools such as rclone create it before each upload, so
+// that takes no more right than the upload.
+func (r *request) createBucket() error {
+	var configuration struct {
+		LocationConstraint string
+		Others             []element `xml:",any"`
+	}
+	if err := r.readXML(&configuration); err != nil {
+		return err
+	}
+	if len(configuration.Others) > 0 {
+		return notImplemented("a bucket's %.80s", configuration.Others[0].XMLName.Local)
+	}
+	if err := r.checkBucket(r.location); !errs.Is(err, errs.NotFound) || r.ref != "" {
+		return err
+	}
+	if err := r.caller.May(r.ctx, access.Admin, r.namespace); err != nil {
+		return err
+	}
+	_, err := r.gateway.CreateNamespace(r.ctx, &varvepb.CreateNamespaceRequest{Name: r.namespace})
+	if errs.Is(err, errs.Conflict) && r.checkBucket(r.location) != nil {
+		return refusal(http.StatusConflict, "BucketAlreadyExists", "%s", errs.From(err, "").Message)
+	} else if errs.Is(err, errs.Conflict) {
+		return nil // Another request was first.
+	}
+	return err
+}
+
+func (r *request) deleteBucket() error {
+	if r.ref != "" {
+		return notImplemented("ending a transaction or a branch; use `varve txn` or `varve branch`")
+	}
+	_, err := r.gateway.DeleteNamespace(r.ctx, &varvepb.DeleteNamespaceRequest{Name: r.namespace, IfEmpty: true})
+	if errs.Is(err, errs.Conflict) {
+		return refusal(http.StatusConflict, "BucketNotEmpty", "%s", errs.From(err, "").Message)
+	}
+	return r.noContent(err)
+}
+
+func (r *request) noContent(err error) error {
+	if err == nil {
+		r.w.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+func (r *request) describeBucket(document any) error {
+	if err := r.checkBucket(r.location); err != nil {
+		return err
+	}
+	return r.reply(document)
+}
+
+func (r *request) getLocation() error { return r.describeBucket(s3response.LocationConstraint{}) }
+
+func (r *request) getVersioning() error {
+	return r.describeBucket(s3response.GetBucketVersioningOutput{Status: new(types.BucketVersioningStatusEnabled)})
+}
+
+// putVersioning agrees to what is so already.
+func (r *request) putVersioning() error {
+	var configuration struct{ Status, MfaDelete string }
+	switch err := r.readXML(&configuration); {
+	case err != nil:
+		return err
+	case configuration.Status == "Suspended" || configuration.MfaDelete == "Enabled":
+		return notImplemented("suspending versions, or MFA; how long versions are kept is set by `varve ns set`")
+	case configuration.Status != "Enabled":
+		return s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	return r.checkBucket(r.location)
+}

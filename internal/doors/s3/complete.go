@@ -1,0 +1,162 @@
+package s3
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"encoding/xml"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// minPartBytes is S3's limit on every part but the last.
+const minPartBytes = 5 << 20
+
+// namedPart is one that the client wants in the object.
+type namedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []element `xml:",any"`
+}
+
+// completeUpload writes one file of the parts' blocks, and so moves no bytes.
+func (r *request) completeUpload() error {
+	var named struct {
+		Parts []namedPart `xml:"Part"`
+	}
+	if err := r.readXML(&named); err != nil {
+		return err
+	}
+	if len(named.Parts) == 0 {
+		return s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	for i, part := range named.Parts[1:] {
+		if part.PartNumber <= named.Parts[i].PartNumber {
+			return s3err.GetAPIError(s3err.ErrInvalidPartOrder)
+		}
+	}
+	change, err := r.assemble(named.Parts)
+	if err == nil {
+		err = r.writeObject(change, nil)
+	}
+	if err != nil {
+		return r.replyIfCompleted(err)
+	}
+	if err := r.endUpload(); err != nil {
+		r.log.Debug("an upload that is complete is left to expire", "bucket", r.bucket, "upload", r.uploadID(), "error", err)
+	}
+	return r.replyCompleted(change.Object)
+}
+
+// replyIfCompleted answers a client that missed the first reply, and would now be told that its upload is gone, or that its
+// condition has failed.
+func (r *request) replyIfCompleted(failure error) error {
+	if code := translate(failure).BaseError().Code; code != "NoSuchUpload" && code != "PreconditionFailed" {
+		return failure
+	}
+	d, err := r.gateway.Peek(r.ctx, r.address(pb.Detail_DETAIL_OBJECT))
+	if err != nil || d.Object().Upload == "" || d.Object().Upload != r.uploadID() {
+		return failure
+	}
+	r.setVersionID(headerVersionID, d.File.Version)
+	return r.replyCompleted(d.Object())
+}
+
+func (r *request) replyCompleted(o *pb.Object) error {
+	return r.reply(struct {
+		XMLName                     xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
+		Location, Bucket, Key, ETag string
+		ChecksumType                string `xml:",omitempty"`
+		Sum                         *element
+	}{xml.Name{}, r.URL.EscapedPath(), r.bucket, r.key, quoted(o.Etag), checksumType(o), checksumElement(o.ChecksumAlgorithm, o.Checksum)})
+}
+
+// readParts returns the parts that are named, in their order.
+func (r *request) readParts(named []namedPart) (upload *pb.Upload, parts []*pb.Listed, err error) {
+	blocks := 0
+	for page := (&pb.Listing{More: true}); page.More && len(parts) < len(named); {
+		if page, err = r.readUpload(&pb.ListParts{After: page.After, Limit: maxParts, Blocks: true}); err != nil {
+			return nil, nil, err
+		}
+		upload = page.Upload
+		for _, part := range page.Entries {
+			if len(parts) < len(named) && part.File.Path == partPath(named[len(parts)].PartNumber) && named[len(parts)].describes(part.Object) {
+				parts, blocks = append(parts, part), blocks+len(part.Blocks)
+			}
+		}
+		if blocks > namespace.MaxFileBlocks {
+			return nil, nil, invalidArgument("the object has more than %d blocks; it needs a namespace with larger ones", namespace.MaxFileBlocks)
+		}
+	}
+	if len(parts) < len(named) {
+		return nil, nil, s3err.GetInvalidPartErr(r.uploadID(), int32(named[len(parts)].PartNumber), named[len(parts)].ETag)
+	}
+	return upload, parts, nil
+}
+
+func (p namedPart) describes(o *pb.Object) bool {
+	for _, sum := range p.Checksums {
+		if sum.Text != "" && strings.HasPrefix(sum.XMLName.Local, "Checksum") && (sum.XMLName.Local != "Checksum"+o.ChecksumAlgorithm || sum.Text != o.Checksum) {
+			return false
+		}
+	}
+	return strings.Trim(p.ETag, `"`) == o.Etag
+}
+
+func (r *request) assemble(named []namedPart) (*pb.Change, error) {
+	upload, parts, err := r.readParts(named)
+	if err != nil {
+		return nil, err
+	}
+	o := &pb.Object{Headers: upload.Object.GetHeaders(), ChecksumAlgorithm: upload.Object.GetChecksumAlgorithm(), Upload: r.uploadID()}
+	change := newPut(r.key, &varvepb.Put{ContentType: upload.ContentType, Metadata: maps.Collect(byTurns(upload.Metadata))}, o)
+	change.Reuse = pb.Reuse_REUSE_STAGED
+	etags, size := md5.New(), uint64(0)
+	for i, part := range parts {
+		if part.File.Size < minPartBytes && i < len(parts)-1 {
+			return nil, s3err.GetEntityTooSmallErr(int64(part.File.Size), minPartBytes)
+		}
+		sum, _ := hex.DecodeString(part.Object.Etag)
+		etags.Write(sum)
+		kept := &pb.Part{Size: part.File.Size}
+		if o.ChecksumAlgorithm != "" {
+			kept.Checksum = part.Object.Checksum
+		}
+		o.Parts, change.Blocks, size = append(o.Parts, kept), append(change.Blocks, part.Blocks...), size+part.File.Size
+	}
+	o.Etag = fmt.Sprintf("%x-%d", etags.Sum(nil), len(parts))
+	if o.ChecksumAlgorithm != "" {
+		if o.Checksum, err = joinChecksums(o.ChecksumAlgorithm, upload.Composite, o.Parts); err != nil {
+			return nil, err
+		}
+	}
+	return change, r.checkWhole(o, size)
+}
+
+// checkWhole holds the object against the size and the checksum that the client expects.
+func (r *request) checkWhole(o *pb.Object, size uint64) error {
+	algorithm, checksum, err := r.givenChecksum()
+	sum, _, _ := strings.Cut(o.Checksum, "-")
+	expected, kind := r.Header.Get("X-Amz-Mp-Object-Size"), r.Header.Get(checksumPrefix+"Type")
+	switch {
+	case err != nil:
+		return err
+	case expected != "" && expected != strconv.FormatUint(size, 10):
+		return invalidArgument("the parts have %d bytes, and not %.20s", size, expected)
+	case kind != "" && kind != checksumType(o):
+		return s3err.GetChecksumTypeMismatchOnMpErr(types.ChecksumType(checksumType(o)))
+	case checksum != "" && algorithm != o.ChecksumAlgorithm:
+		return s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(o.ChecksumAlgorithm), types.ChecksumAlgorithm(algorithm))
+	case checksum != "" && checksum != o.Checksum && checksum != sum:
+		return s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithm(algorithm))
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// source is what a copy reads.
+type source struct {
+	location
+	*gateway.Download
+	versionID string
+}
+
+// findSource also sees that the caller may read it, and that it meets the request's conditions on it.
+func (r *request) findSource(detail pb.Detail) (*source, error) {
+	escaped, versionID, _ := strings.Cut(r.Header.Get(headerCopySource), "?versionId=")
+	path, err := url.PathUnescape(escaped)
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	s := &source{location: locate(bucket, key), versionID: versionID}
+	switch {
+	case err != nil || key == "":
+		return nil, invalidArgument("the source of a copy is a bucket, a slash and a key, escaped as in a URL")
+	case !s.named():
+		return nil, s.errNoBucket()
+	}
+	if err := r.caller.MayRead(r.ctx, s.namespace, s.ref); err != nil {
+		return nil, err
+	}
+	if s.Download, err = r.openVersion(r.gateway.Peek, s.address(detail), versionID); err != nil {
+		return nil, err
+	}
+	if checkRead(s.Download, utils.ParsePreconditionHeaders(r.view, utils.WithCopySource())) != nil {
+		return nil, s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	}
+	r.setVersionID("X-Amz-Copy-Source-Version-Id", s.File.Version)
+	return s, nil
+}
+
+// stream gives write a range of the source as a body.
+func (r *request) stream(s *source, part gateway.Range, algorithm string, write func(*body) error) error {
+	d, err := r.gateway.Open(r.ctx, s.Again(part))
+	if err != nil {
+		return overwritten(err)
+	}
+	defer d.Close()
+	if d.Length > maxPutBytes {
+		return s3err.GetCopySourceObjectTooLargeErr(maxPutBytes)
+	}
+	from, to := io.Pipe()
+	b, err := newBody(from, int64(d.Length), "", algorithm, "")
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(r.ctx)
+	sent := make(chan struct{})
+	go func() {
+		defer close(sent)
+		if err := overwritten(d.Send(ctx, to)); err != nil {
+			to.CloseWithError(errs.From(err, errs.Unavailable))
+		}
+		_ = to.Close() // A pipe keeps its first error.
+	}()
+	err = write(b)
+	stop()
+	_ = from.Close() // It never fails.
+	<-sent
+	return err
+}
+
+// copyObject moves no bytes within a namespace, unless it is asked for another checksum.
+func (r *request) copyObject() error {
+	s, err := r.findSource(pb.Detail_DETAIL_BLOCKS)
+	if err != nil {
+		return err
+	}
+	put, o := &varvepb.Put{ContentType: s.File.ContentType, Metadata: s.File.Metadata}, &pb.Object{Headers: s.Object().Headers}
+	algorithm := strings.ToUpper(cmp.Or(r.Header.Get(checksumPrefix+"Algorithm"), s.Object().ChecksumAlgorithm))
+	sameSums := algorithm == s.Object().ChecksumAlgorithm
+	if r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE" {
+		if put, o, err = r.attributes(); err != nil {
+			return err
+		}
+	} else if s.location == r.location && s.versionID == "" && sameSums {
+		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	}
+	reuses := s.namespace == r.namespace && sameSums
+	if reuses {
+		o.Etag, o.ChecksumAlgorithm, o.Checksum, o.Parts = s.Object().Etag, algorithm, s.Object().Checksum, s.Object().Parts
+		change := newPut(r.key, put, o)
+		if change.Blocks, change.Reuse = s.Blocks(), pb.Reuse_REUSE_COMMITTED; s.File.Version == 0 {
+			change.Reuse = pb.Reuse_REUSE_STAGED
+		}
+		err = r.writeObject(change, nil)
+	} else {
+		err = r.stream(s, gateway.Range{Length: math.MaxUint64}, algorithm, func(b *body) error { return r.writeObject(newPut(r.key, put, o), b) })
+	}
+	if err != nil {
+		return err
+	}
+	return r.replyCopied("CopyObjectResult", o)
+}
+
+func (r *request) replyCopied(name string, o *pb.Object) error {
+	return r.reply(struct {
+		XMLName            xml.Name
+		ETag, LastModified string
+		Sum                *element
+	}{xml.Name{Local: name}, quoted(o.Etag), xmlTime(time.Now().UnixMilli()), checksumElement(o.ChecksumAlgorithm, o.Checksum)})
+}
+
+func xmlTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }
+
+// copyPart reads the bytes, since a part's ETag is their MD5.
+func (r *request) copyPart(algorithm string, write func(*body) error) error {
+	s, err := r.findSource(pb.Detail_DETAIL_OBJECT)
+	if err != nil {
+		return err
+	}
+	asked := r.Header.Get(headerCopySource + "-Range")
+	part, err := gateway.ParseRange(asked)
+	switch {
+	case asked == "":
+	case err != nil || part.FromEnd || part.Length == math.MaxUint64:
+		return s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceRange, asked)
+	case part.Offset+part.Length > s.File.Size:
+		return refusal(http.StatusBadRequest, "InvalidRange", "the source has %d bytes", s.File.Size)
+	}
+	return r.stream(s, part, algorithm, write)
+}

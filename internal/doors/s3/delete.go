@@ -1,0 +1,172 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// maxDeletions is S3's limit, and what one entry holds.
+const maxDeletions = min(1000, namespace.MaxPieceChanges)
+
+// deletion is of one key, on the conditions that are not empty.
+type deletion struct {
+	Key                                     string
+	VersionId, ETag, LastModifiedTime, Size string
+
+	refusal error
+}
+
+func (r *request) deleteObject() error {
+	d := &deletion{
+		Key: r.key, VersionId: r.query.Get("versionId"),
+		ETag: r.Header.Get("If-Match"), LastModifiedTime: r.Header.Get("X-Amz-If-Match-Last-Modified-Time"), Size: r.Header.Get("X-Amz-If-Match-Size"),
+	}
+	if r.Header["If-None-Match"] != nil || r.Header["If-Unmodified-Since"] != nil {
+		return notImplemented("that condition on a deletion")
+	}
+	version, err := r.deleteAll([]*deletion{d})
+	if version != 0 {
+		r.setVersionID(headerVersionID, version)
+		r.w.Header().Set("X-Amz-Delete-Marker", "true")
+	}
+	return r.noContent(cmp.Or(err, d.refusal))
+}
+
+func (r *request) deleteObjects() error {
+	var asked struct {
+		XMLName   xml.Name `xml:"Delete"`
+		Quiet     bool
+		Deletions []*deletion `xml:"Object"`
+	}
+	if err := r.readXML(&asked); err != nil {
+		return err
+	}
+	if len(asked.Deletions) == 0 || len(asked.Deletions) > maxDeletions {
+		return s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	version, err := r.deleteAll(asked.Deletions)
+	if err != nil {
+		return err
+	}
+	var result s3response.DeleteResult
+	for _, d := range asked.Deletions {
+		if d.refusal != nil {
+			why := translate(d.refusal).BaseError()
+			result.Error = append(result.Error, types.Error{Key: &d.Key, VersionId: optional(d.VersionId), Code: &why.Code, Message: &why.Description})
+		} else if !asked.Quiet {
+			deleted := types.DeletedObject{Key: &d.Key, VersionId: optional(d.VersionId)}
+			if version != 0 {
+				deleted.DeleteMarker, deleted.DeleteMarkerVersionId = new(true), new(versionID(version))
+			}
+			result.Deleted = append(result.Deleted, deleted)
+		}
+	}
+	return r.reply(result)
+}
+
+// deleteAll makes one commit of the deletions that are not refused. It makes no version if there was nothing to delete.
+func (r *request) deleteAll(deletions []*deletion) (version uint64, err error) {
+	var changes []*pb.Change
+	for _, d := range deletions {
+		change, err := r.planDeletion(d, deletions)
+		if err != nil {
+			return 0, err
+		} else if change != nil {
+			changes = append(changes, change)
+		}
+	}
+	if len(changes) == 0 {
+		return 0, r.checkBucket(r.location)
+	}
+	version, err = r.publish(r.ref, nil, changes...)
+	switch e := errs.From(err, errs.Unknown); {
+	case lostRace(err):
+		return 0, errRace()
+	case e.GetCode() == errs.NotFound && e.Settled && !e.StaleRequest && r.ref == "":
+		return 0, nil // The log found none of the keys.
+	}
+	return version, err
+}
+
+// planDeletion returns no change if the deletion is refused, or has nothing to do. An error fails them all.
+func (r *request) planDeletion(d *deletion, all []*deletion) (*pb.Change, error) {
+	if namespace.CheckKey(d.Key) != nil {
+		return nil, nil // No object has that key.
+	}
+	gone := &varvepb.Delete{MissingOk: *d == deletion{Key: d.Key}}
+	change := &pb.Change{Change: &varvepb.Change{Path: d.Key, Op: &varvepb.Change_Delete{Delete: gone}}, Object: &pb.Object{}}
+	if gone.MissingOk {
+		return change, nil
+	}
+	found, err := r.gateway.Peek(r.ctx, locate(r.bucket, d.Key).address(pb.Detail_DETAIL_OBJECT))
+	switch {
+	case err != nil && !noSuchKey(err):
+		return nil, err
+	case d.VersionId != "" && (err != nil || d.VersionId != versionID(found.File.Version)):
+		d.refusal = errHistory()
+	case err != nil:
+		return nil, nil
+	case d.ETag != "" && !matches(d.ETag, found) || d.Size != "" && d.Size != strconv.FormatUint(found.File.Size, 10) ||
+		d.LastModifiedTime != "" && !sameSecond(d.LastModifiedTime, modified(found)):
+		d.refusal = s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	case d.VersionId != "":
+		err = r.checkNoneUncovered(d, all)
+	}
+	if d.refusal != nil {
+		return nil, nil
+	}
+	ifUnchanged(change, found.File)
+	return change, err
+}
+
+func sameSecond(date string, t time.Time) bool {
+	parsed, err := http.ParseTime(date)
+	if err != nil {
+		parsed, err = time.Parse(time.RFC3339, date)
+	}
+	return err == nil && parsed.Unix() == t.Unix()
+}
+
+func errHistory() error {
+	return notImplemented("deleting from history, which only retention shortens. Delete the key, or copy an older version over it")
+}
+
+// checkNoneUncovered lets tools empty a bucket by deleting every version that they list. That deletes the newest, as a
+// commit. It is refused where S3 would bring an older version back, since the outcome would then be another.
+func (r *request) checkNoneUncovered(newest *deletion, all []*deletion) error {
+	page, err := r.gateway.ListObjects(r.ctx, r.namespace, r.ref, &pb.ListObjects{
+		Prefix: newest.Key, After: newest.Key, AfterVersion: ^uint64(0), Versions: true, Limit: uint32(1 + countOf(newest.Key, all)),
+	})
+	for _, entry := range page.GetEntries() {
+		named := func(d *deletion) bool { return d.Key == newest.Key && d.VersionId == versionID(entry.File.Version) }
+		if entry.File.Path == newest.Key && !slices.ContainsFunc(all, named) {
+			if !entry.Deleted {
+				newest.refusal = errHistory()
+			}
+			break
+		}
+	}
+	return err
+}
+
+func countOf(key string, deletions []*deletion) (count int) {
+	for _, d := range deletions {
+		if d.Key == key {
+			count++
+		}
+	}
+	return count
+}

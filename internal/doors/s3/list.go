@@ -1,0 +1,182 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/base64"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// listing is what all of them are asked, and what they found.
+type listing struct {
+	prefix, delimiter string
+	limit             int32
+	encoding          types.EncodingType
+
+	entries []*pb.Listed
+	folders []types.CommonPrefix
+	// last is the last page that was read, and says where to go on.
+	last *pb.Listing
+}
+
+func (r *request) newListing(limit utils.LimiterType) (l *listing, err error) {
+	l = &listing{prefix: r.query.Get("prefix"), delimiter: r.query.Get("delimiter"), encoding: types.EncodingType(r.query.Get("encoding-type"))}
+	if l.encoding != "" && l.encoding != types.EncodingTypeUrl {
+		return nil, invalidArgument("the only encoding-type is url")
+	}
+	l.limit, err = utils.ParseMaxLimiter(r.query.Get(string(limit)), limit)
+	return l, err
+}
+
+// encode spares a key from XML, which cannot hold every character.
+func (l *listing) encode(key string) string {
+	if l.encoding == "" {
+		return key
+	}
+	return strings.ReplaceAll(strings.ReplaceAll(url.QueryEscape(key), "+", "%20"), "%2F", "/")
+}
+
+// fill reads pages of one version until it has as many entries as were asked for. If that version expires, the next reply goes on
+// at the newest: S3 promises no more.
+func (r *request) fill(l *listing, from *pb.Listing, versions bool) error {
+	if l.last = from; l.limit == 0 {
+		return r.checkBucket(r.location)
+	}
+	for more := true; more; more = l.last.More && l.count() < l.limit {
+		ref := r.ref
+		if names.IsMoving(ref) && l.last.At != 0 {
+			ref = names.VersionRef(l.last.At)
+		}
+		page, err := r.gateway.ListObjects(r.ctx, r.namespace, ref, &pb.ListObjects{
+			Prefix: l.prefix, Delimiter: l.delimiter, After: l.last.After, AfterVersion: l.last.AfterVersion,
+			Limit: uint32(l.limit - l.count()), Versions: versions,
+		})
+		if errs.Is(err, errs.NotFound) && ref != r.ref {
+			if l.count() > 0 {
+				break
+			}
+			l.last.At, l.last.More = 0, true
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			l.add(entry)
+		}
+		l.last = page
+	}
+	r.setAt(l.last.At)
+	return nil
+}
+
+func (l *listing) add(entry *pb.Listed) {
+	if entry.RolledUp {
+		l.folders = append(l.folders, types.CommonPrefix{Prefix: new(l.encode(entry.File.Path))})
+	} else {
+		l.entries = append(l.entries, entry)
+	}
+}
+
+func (l *listing) count() int32 { return int32(len(l.entries) + len(l.folders)) }
+
+// next is where a listing that was cut short goes on.
+func (l *listing) next() *string {
+	if !l.last.More {
+		return nil
+	}
+	return new(l.encode(l.last.After))
+}
+
+// owner is the namespace, since objects belong to no key.
+func (r *request) owner() *types.Owner {
+	return &types.Owner{ID: &r.namespace, DisplayName: &r.namespace}
+}
+
+func (l *listing) object(entry *pb.Listed, owner *types.Owner) s3response.Object {
+	o := s3response.Object{
+		Key: new(l.encode(entry.File.Path)), Size: new(int64(entry.File.Size)), ETag: new(quoted(entry.Object.GetEtag())),
+		LastModified: new(time.UnixMilli(entry.File.ModifiedUnixMs).UTC()), StorageClass: types.ObjectStorageClassStandard, Owner: owner,
+	}
+	if entry.Object.GetChecksum() != "" {
+		o.ChecksumAlgorithm = []types.ChecksumAlgorithm{types.ChecksumAlgorithm(entry.Object.ChecksumAlgorithm)}
+		o.ChecksumType = types.ChecksumType(checksumType(entry.Object))
+	}
+	return o
+}
+
+func (l *listing) objects(owner *types.Owner) (objects []s3response.Object) {
+	for _, entry := range l.entries {
+		objects = append(objects, l.object(entry, owner))
+	}
+	return objects
+}
+
+func (r *request) listObjects() error {
+	l, err := r.newListing(utils.LimiterTypeMaxKeys)
+	if err != nil {
+		return err
+	}
+	marker := r.query.Get("marker")
+	if err := r.fill(l, &pb.Listing{After: marker}, false); err != nil {
+		return err
+	}
+	// Clients do not decode this listing's prefix.
+	return r.reply(s3response.ListObjectsResult{
+		Name: &r.bucket, Prefix: &l.prefix, Delimiter: optional(l.encode(l.delimiter)), MaxKeys: &l.limit, EncodingType: l.encoding,
+		Marker: new(l.encode(marker)), NextMarker: l.next(), IsTruncated: &l.last.More, Contents: l.objects(r.owner()), CommonPrefixes: l.folders,
+	})
+}
+
+func (r *request) listObjectsV2() error {
+	l, err := r.newListing(utils.LimiterTypeMaxKeys)
+	if err != nil {
+		return err
+	}
+	startAfter, token := r.query.Get("start-after"), r.query.Get("continuation-token")
+	from := &pb.Listing{After: startAfter}
+	if token != "" {
+		from, err = parseToken(token)
+	}
+	if err != nil {
+		return err
+	}
+	if err := r.fill(l, from, false); err != nil {
+		return err
+	}
+	var owner *types.Owner
+	if r.query.Get("fetch-owner") == "true" {
+		owner = r.owner()
+	}
+	result := s3response.ListObjectsV2Result{
+		Name: &r.bucket, Prefix: new(l.encode(l.prefix)), Delimiter: optional(l.encode(l.delimiter)), MaxKeys: &l.limit, EncodingType: l.encoding,
+		StartAfter: optional(l.encode(startAfter)), IsTruncated: &l.last.More, KeyCount: new(l.count()), Contents: l.objects(owner), CommonPrefixes: l.folders,
+	}
+	if r.query.Has("continuation-token") {
+		result.ContinuationToken = &token
+	}
+	if l.last.More {
+		result.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(strconv.FormatUint(l.last.At, 10) + "/" + l.last.After)))
+	}
+	return r.reply(result)
+}
+
+// parseToken reads the version that a listing began at, and its last key. So its pages never show part of a commit.
+func parseToken(token string) (*pb.Listing, error) {
+	text, err := base64.RawURLEncoding.DecodeString(token)
+	version, after, _ := strings.Cut(string(text), "/")
+	at, versionErr := strconv.ParseUint(version, 10, 64)
+	if cmp.Or(err, versionErr) != nil {
+		return nil, invalidArgument("the continuation token is not one that was given out")
+	}
+	return &pb.Listing{At: at, After: after}, nil
+}

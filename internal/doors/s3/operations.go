@@ -1,0 +1,135 @@
+package s3
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+)
+
+// resource is what a request's path names.
+type resource int
+
+const (
+	service resource = iota
+	bucket
+	object
+)
+
+// operation is one of S3's. The first that fits a request serves it.
+type operation struct {
+	method string
+	on     resource
+	// selector is a parameter that the query must have, and parameters are the others that it may have.
+	selector   string
+	parameters []string
+	right      access.Right
+	serve      func(*request) error
+}
+
+func operations() []operation {
+	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
+	listing := func(more ...string) []string { return append(more, "prefix", "delimiter", "encoding-type") }
+	reading := []string{"versionId", "partNumber", "response-content-type"}
+	for _, name := range keptHeaders() {
+		reading = append(reading, overridePrefix+strings.ToLower(name))
+	}
+	return []operation{
+		{get, service, "", []string{"prefix", "max-buckets", "continuation-token"}, access.Read, (*request).listBuckets},
+
+		{get, bucket, "list-type", listing("max-keys", "continuation-token", "start-after", "fetch-owner"), access.Read, (*request).listObjectsV2},
+		{get, bucket, "versions", listing("max-keys", "key-marker", "version-id-marker"), access.Read, (*request).listVersions},
+		{get, bucket, "uploads", listing("max-uploads", "key-marker", "upload-id-marker"), access.Write, (*request).listUploads},
+		{get, bucket, "location", nil, access.Read, (*request).getLocation},
+		{get, bucket, "versioning", nil, access.Read, (*request).getVersioning},
+		{get, bucket, "", listing("max-keys", "marker"), access.Read, (*request).listObjects},
+		{head, bucket, "", nil, access.Read, (*request).headBucket},
+		{put, bucket, "versioning", nil, access.Write, (*request).putVersioning},
+		{put, bucket, "", nil, access.Write, (*request).createBucket},
+		{post, bucket, "delete", nil, access.Write, (*request).deleteObjects},
+		{del, bucket, "", nil, access.Admin, (*request).deleteBucket},
+
+		{get, object, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, access.Write, (*request).listParts},
+		{get, object, "attributes", []string{"versionId"}, access.Read, (*request).getAttributes},
+		{get, object, "tagging", []string{"versionId"}, access.Read, (*request).getTagging},
+		{get, object, "", reading, access.Read, (*request).getObject},
+		{head, object, "", reading, access.Read, (*request).getObject},
+		{put, object, "uploadId", []string{"partNumber"}, access.Write, (*request).uploadPart},
+		{put, object, "", nil, access.Write, (*request).putObject},
+		{post, object, "uploads", nil, access.Write, (*request).createUpload},
+		{post, object, "uploadId", nil, access.Write, (*request).completeUpload},
+		{del, object, "uploadId", nil, access.Write, (*request).abortUpload},
+		{del, object, "", []string{"versionId"}, access.Write, (*request).deleteObject},
+	}
+}
+
+// supportedHeaders are S3's own headers that mean something here, or ask for nothing but what Varve does anyway. Those with
+// values may have only these.
+func supportedHeaders() map[string][]string {
+	headers := map[string][]string{
+		"X-Amz-Acl":                        {"private", "bucket-owner-full-control"},
+		"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
+		"X-Amz-Metadata-Directive":         {"COPY", "REPLACE"},
+		"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
+		"X-Amz-Storage-Class":              {"STANDARD"},
+		"X-Amz-Tagging":                    {""},
+		"X-Amz-Tagging-Directive":          {"COPY", "REPLACE"},
+	}
+	for _, name := range strings.Fields(`Api-Version Bypass-Governance-Retention Content-Sha256 Date Decoded-Content-Length
+		Copy-Source Copy-Source-Range Copy-Source-If-Match Copy-Source-If-None-Match Copy-Source-If-Modified-Since
+		Copy-Source-If-Unmodified-Since If-Match-Last-Modified-Time If-Match-Size Max-Parts Mp-Object-Size Object-Attributes
+		Optional-Object-Attributes Part-Number-Marker Sdk-Checksum-Algorithm Te Trailer User-Agent`) {
+		headers[amzPrefix+name] = nil
+	}
+	return headers
+}
+
+const (
+	amzPrefix      = "X-Amz-"
+	metadataPrefix = "X-Amz-Meta-"
+	checksumPrefix = "X-Amz-Checksum-"
+)
+
+func (r *request) findOperation() (*operation, error) {
+	on := object
+	if r.key == "" && r.bucket == "" {
+		on = service
+	} else if r.key == "" {
+		on = bucket
+	}
+	for i := range r.operations {
+		if op := &r.operations[i]; op.method == r.Method && op.on == on && (op.selector == "" || r.query.Has(op.selector)) {
+			return op, r.checkSupported(op)
+		}
+	}
+	return nil, notImplemented("this use of %.20q", r.Method)
+}
+
+// checkSupported refuses all that it does not know, since to drop a request for a lock or for encryption would be to lie.
+func (r *request) checkSupported(op *operation) error {
+	if r.ContentLength != 0 && (r.Method != http.MethodPut && r.Method != http.MethodPost || r.Header[headerCopySource] != nil) {
+		return s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
+	}
+	for name := range r.query {
+		// SDKs name the operation in x-id.
+		if name != op.selector && name != "x-id" && !slices.Contains(op.parameters, name) {
+			return notImplemented("the parameter %.80q here", name)
+		}
+	}
+	for name, values := range r.Header {
+		allowed, known := r.headers[name]
+		switch {
+		case name == "Content-Range":
+			return notImplemented("writing a part of an object")
+		case !strings.HasPrefix(name, amzPrefix) || strings.HasPrefix(name, metadataPrefix) || strings.HasPrefix(name, checksumPrefix):
+		case !known:
+			return notImplemented("the header %.80q", name)
+		case allowed != nil && (len(values) > 1 || !slices.Contains(allowed, values[0])):
+			return notImplemented("%s: %.80q", name, values[0])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	headerCopySource = "X-Amz-Copy-Source"
+	storageClass     = "STANDARD"
+)
+
+// publish is this door's one way to write. It makes a commit, or a write to a transaction, which has no version.
+// The body, if there is one, is the only change's.
+func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (version uint64, err error) {
+	var size int64
+	if b != nil {
+		size = b.size
+	}
+	p, err := r.gateway.Begin(r.ctx, gateway.Destination{Namespace: r.namespace, Transaction: transaction}, size)
+	if err != nil {
+		return 0, err
+	}
+	defer p.Close()
+	if b != nil && r.incoming != nil {
+		r.incoming.Stalled = p.Stalled
+	}
+	for _, change := range changes {
+		if b == nil {
+			err = p.AddLogged(change, nil)
+		} else if err = b.verdict(p.AddLogged(change, b)); err == nil {
+			b.describe(change.Object)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	// The key may have been revoked while the body came.
+	if err := r.caller.May(r.ctx, access.Write, r.namespace); err != nil {
+		return 0, err
+	}
+	outcome, err := p.Commit(nil)
+	return outcome.GetVersion(), err
+}
+
+func newPut(path string, put *varvepb.Put, o *pb.Object) *pb.Change {
+	return &pb.Change{Change: &varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: put}}, Object: o}
+}
+
+func (r *request) putObject() error {
+	if r.Header[headerCopySource] != nil {
+		return r.copyObject()
+	}
+	put, o, err := r.attributes()
+	if err != nil {
+		return err
+	}
+	b, err := r.openBody("")
+	if err != nil {
+		return err
+	}
+	if err := r.writeObject(newPut(r.key, put, o), b); err != nil {
+		return err
+	}
+	r.setEtag(o.Etag)
+	r.setChecksum(o, o.Checksum)
+	return nil
+}
+
+func (r *request) checkKey(size int64) error {
+	switch {
+	case len(r.key) > names.MaxPathBytes:
+		return s3err.GetKeyTooLongErr(int64(len(r.key)), names.MaxPathBytes)
+	case size > 0 && strings.HasSuffix(r.key, "/"):
+		return invalidArgument("a key that ends in a slash marks a folder, and holds no bytes")
+	}
+	return nil
+}
+
+// writeObject publishes a put to the request's key, on the request's conditions.
+func (r *request) writeObject(change *pb.Change, b *body) error {
+	var size int64
+	if b != nil {
+		size = b.size
+	}
+	if err := r.checkKey(size); err != nil {
+		return err
+	}
+	if err := r.addConditions(change); err != nil {
+		return err
+	}
+	version, err := r.publish(r.ref, b, change)
+	if !lostRace(err) {
+		r.setVersionID(headerVersionID, version)
+		return err
+	}
+	if change.Change.GetIfVersion() == 0 && change.IfEtag == "" && r.Header.Get("If-None-Match") == "*" {
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+	}
+	// What came between may have the very ETag that was asked for.
+	if failure := r.addConditions(change); failure != nil {
+		return failure
+	}
+	return errRace()
+}
+
+func lostRace(err error) bool {
+	e := errs.From(err, errs.Unknown)
+	return e.GetCode() == errs.Conflict && len(e.Paths) > 0
+}
+
+func errRace() error {
+	return refusal(http.StatusConflict, "ConditionalRequestConflict", "another write came between; nothing was applied")
+}
+
+// addConditions makes the request's conditions ones that the log decides. One on an ETag is held against the object as it is
+// now, before any bytes are taken, and becomes the condition that the object is still that one.
+func (r *request) addConditions(change *pb.Change) error {
+	match, noneMatch := utils.ParsePreconditionMatchHeaders(r.view)
+	switch {
+	case r.Header["If-Modified-Since"] != nil || r.Header["If-Unmodified-Since"] != nil:
+		return notImplemented("a date as the condition of a write")
+	case match == nil && noneMatch == nil:
+		return nil
+	case match == nil && *noneMatch == "*":
+		change.Change.IfVersion = new(uint64(0))
+		return nil
+	}
+	d, err := r.gateway.Peek(r.ctx, r.address(pb.Detail_DETAIL_OBJECT))
+	switch {
+	case noSuchKey(err) && match == nil:
+		change.Change.IfVersion = new(uint64(0))
+		return nil
+	case err != nil:
+		return err
+	case match != nil && !matches(*match, d):
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
+	case noneMatch != nil && matches(*noneMatch, d):
+		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+	}
+	ifUnchanged(change, d.File)
+	return nil
+}
+
+// matches takes a condition that lists ETags, or is "*".
+func matches(condition string, d *gateway.Download) bool {
+	for etag := range strings.SplitSeq(condition, ",") {
+		if etag = strings.Trim(etag, `" `); etag == "*" || etag == d.Object().Etag {
+			return true
+		}
+	}
+	return false
+}
+
+func ifUnchanged(change *pb.Change, file *varvepb.File) {
+	if file.Version == 0 {
+		change.IfEtag = file.Etag // It is a transaction's own.
+	} else {
+		change.Change.IfVersion = &file.Version
+	}
+}

@@ -1,0 +1,116 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/doors/patient"
+)
+
+const (
+	headerRequestID = "X-Amz-Request-Id"
+	headerVersionID = "X-Amz-Version-Id"
+)
+
+func refusal(status int, code, format string, args ...any) s3err.APIError {
+	return s3err.APIError{HTTPStatusCode: status, Code: code, Description: fmt.Sprintf(format, args...)}
+}
+
+func notImplemented(format string, args ...any) error {
+	return refusal(http.StatusNotImplemented, "NotImplemented", "Varve does not support "+format, args...)
+}
+
+func invalidArgument(format string, args ...any) error {
+	return refusal(http.StatusBadRequest, "InvalidArgument", format, args...)
+}
+
+func (l location) errNoBucket() error { return s3err.GetBucketErr(s3err.ErrNoSuchBucket, l.bucket) }
+
+// translate gives an error its name in S3. Only a 500 leaves a write in doubt.
+func translate(err error) s3err.S3Error {
+	if named, ok := errors.AsType[s3err.S3Error](err); ok {
+		return named
+	}
+	e := errs.From(err, errs.Unknown)
+	as := func(status int, code string) s3err.S3Error { return refusal(status, code, "%s", e.Message) }
+	switch e.Code {
+	case errs.Invalid:
+		return as(http.StatusBadRequest, "InvalidArgument")
+	case errs.Conflict:
+		return as(http.StatusConflict, "OperationAborted")
+	case errs.NotFound:
+		if noSuchKey(e) {
+			return as(http.StatusNotFound, "NoSuchKey")
+		}
+		return as(http.StatusNotFound, "NoSuchBucket")
+	case errs.Denied:
+		return as(http.StatusForbidden, "AccessDenied")
+	case errs.Unavailable:
+		return as(http.StatusServiceUnavailable, "ServiceUnavailable")
+	case errs.Overloaded:
+		return as(http.StatusServiceUnavailable, "SlowDown")
+	case errs.Full:
+		return as(http.StatusInsufficientStorage, "InsufficientStorage")
+	case errs.Damaged:
+		return as(http.StatusInternalServerError, "ObjectDamaged")
+	}
+	return as(http.StatusInternalServerError, "InternalError")
+}
+
+// noSuchKey tells a path that is absent from a namespace, version or transaction that is.
+func noSuchKey(err error) bool {
+	e := errs.From(err, errs.Unknown)
+	return e.GetCode() == errs.NotFound && len(e.Paths) > 0
+}
+
+// WriteError replies with an error as S3 clients read them.
+func WriteError(w http.ResponseWriter, r *http.Request, err error) {
+	if e := errs.From(err, errs.Unknown); e.RetryAfterMs > 0 {
+		w.Header().Set("Retry-After", strconv.Itoa(int(e.RetryAfterMs+999)/1000))
+	}
+	if id := errs.From(err, errs.Unknown).RequestId; id != "" {
+		w.Header().Set(headerRequestID, id) // It is the one in the logs.
+	}
+	named := translate(err)
+	patient.LimitLeftovers(w, r)
+	if r.Method == http.MethodHead || named.StatusCode() == http.StatusNotModified {
+		w.WriteHeader(named.StatusCode())
+		return
+	}
+	writeXML(w, named.StatusCode(), named.XMLBody(w.Header().Get(headerRequestID), ""))
+}
+
+// reply answers with a document.
+func (r *request) reply(document any) error {
+	body, err := xml.Marshal(document)
+	if err == nil {
+		writeXML(r.w, http.StatusOK, append([]byte(xml.Header), body...))
+	}
+	return err
+}
+
+func writeXML(w http.ResponseWriter, status int, body []byte) {
+	w.Header().Set("Content-Type", "application/xml")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = patient.Writer(w).Write(body) // The client has gone, and will ask again.
+}
+
+func quoted(etag string) string { return `"` + etag + `"` }
+
+// setEtag spells the header as S3 does, since not every client ignores its case.
+func (r *request) setEtag(etag string) { r.w.Header()["ETag"] = []string{quoted(etag)} }
+
+// optional is nil for "", which leaves an element out.
+func optional(text string) *string {
+	if text == "" {
+		return nil
+	}
+	return &text
+}

@@ -1,0 +1,136 @@
+// Package s3 is the S3 door onto the gateway. A bucket is a namespace, or one of its versions, snapshots, branches or transactions.
+//
+// It translates and authenticates. Whatever it does not support it refuses, and it publishes no body before it has read all
+// of it and found its signature and checksums right. Signatures, chunked bodies, checksums, conditions, errors and XML are
+// versitygw's (journal 51).
+package s3
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/internal/doors/patient"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+)
+
+type door struct {
+	gateway *gateway.Gateway
+	guard   *access.Guard
+	log     *slog.Logger
+	// app serves nothing. It makes the views through which the library reads a request.
+	app        *fiber.App
+	operations []operation
+	headers    map[string][]string
+	// xmlBytes and xmlDecoders bound the memory of requests' XML.
+	xmlBytes, xmlDecoders *semaphore.Weighted
+}
+
+// New returns the handler of S3's requests, which name their bucket in the path.
+func New(g *gateway.Gateway, guard *access.Guard, log *slog.Logger) http.Handler {
+	return &door{
+		gateway: g, guard: guard, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(),
+		xmlBytes: semaphore.NewWeighted(xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce),
+	}
+}
+
+// Signed reports whether a request is signed in one of S3's ways, and so is meant for this door whatever its path.
+func Signed(r *http.Request) bool {
+	return strings.HasPrefix(r.Header.Get("Authorization"), "AWS") ||
+		strings.Contains(r.URL.RawQuery, "X-Amz-Signature=") || strings.Contains(r.URL.RawQuery, "AWSAccessKeyId=")
+}
+
+// location is what a bucket's name and a key stand for.
+type location struct {
+	bucket, namespace, ref, key string
+}
+
+func locate(bucket, key string) location {
+	namespace, ref, _ := strings.Cut(bucket, "--")
+	return location{bucket: bucket, namespace: namespace, ref: ref, key: key}
+}
+
+// named reports whether any bucket could have that name.
+func (l location) named() bool {
+	_, err := names.ParseRef(l.ref)
+	return err == nil && names.CheckNamespace(l.namespace) == nil && !strings.HasSuffix(l.bucket, "--")
+}
+
+// request is one, while it is being served.
+type request struct {
+	*door
+	*http.Request
+	location
+	w     http.ResponseWriter
+	ctx   context.Context
+	query url.Values
+	// view is the request's headers and query, as the library takes them.
+	view   fiber.Ctx
+	caller access.Caller
+	signed signature
+	// incoming is the body as it comes off the wire, once that has been opened.
+	incoming *patient.Reader
+}
+
+func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(req.URL.Path, "/"), "/")
+	r := &request{door: d, Request: req, location: locate(bucket, key), w: w, ctx: req.Context(), view: d.viewOf(req)}
+	defer d.app.ReleaseCtx(r.view)
+	if req.ContentLength == 0 && req.Header.Get("Expect") != "" {
+		// The server sends this only for a body. Without it botocore misreads the next reply on the connection, and hangs.
+		w.WriteHeader(http.StatusContinue)
+	}
+	w.Header().Set(headerRequestID, utils.NewS3RequestID())
+	if err := r.serve(); err != nil {
+		WriteError(w, req, err)
+	}
+}
+
+func (r *request) serve() (err error) {
+	if r.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return s3err.GetAPIError(s3err.ErrInvalidURI)
+	}
+	if err := r.authenticate(); err != nil {
+		return err
+	}
+	op, err := r.findOperation()
+	if err != nil {
+		return err
+	}
+	if err := r.authorize(op); err != nil {
+		return err
+	}
+	return op.serve(r)
+}
+
+func (r *request) authorize(op *operation) error {
+	switch {
+	case op.on == service:
+		return r.caller.HasKey()
+	case !r.named() && op.on == bucket && r.Method == http.MethodPut:
+		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, r.bucket)
+	case !r.named():
+		return r.errNoBucket()
+	case op.right == access.Read:
+		return r.caller.MayRead(r.ctx, r.namespace, r.ref)
+	}
+	if err := r.caller.May(r.ctx, op.right, r.namespace); err != nil {
+		return err
+	}
+	if r.ref == "" || names.IsTransaction(r.ref) {
+		return nil
+	}
+	if branch, err := r.gateway.IsBranch(r.ctx, r.namespace, r.ref); branch || err != nil {
+		return err
+	}
+	return refusal(http.StatusForbidden, "AccessDenied", "%s is a version or a snapshot, and never changes", r.bucket)
+}

@@ -1,0 +1,150 @@
+package s3
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+const (
+	headerPayload = "X-Amz-Content-Sha256"
+	amzTime       = "20060102T150405Z"
+)
+
+// signature is what the signatures of a body's chunks go on from. It is empty if the headers were not signed.
+type signature struct {
+	utils.AuthData
+	key       []byte
+	canonical string
+	at        time.Time
+}
+
+// viewOf copies all of a request but its body into the form that the library reads. The library's own server could neither
+// share the node's port nor run on simulated time.
+func (d *door) viewOf(r *http.Request) fiber.Ctx {
+	copied := &fasthttp.RequestCtx{}
+	header := &copied.Request.Header
+	header.SetMethod(r.Method)
+	header.SetHost(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			header.Add(name, value)
+		}
+	}
+	if r.ContentLength < 0 {
+		header.SetContentLength(-1) // That puts Transfer-Encoding back, which some clients sign.
+	}
+	uri := copied.Request.URI()
+	uri.SetPath(r.URL.Path)
+	uri.SetQueryString(r.URL.RawQuery)
+	return d.app.AcquireCtx(copied)
+}
+
+// authenticate finds the caller. A key's secret is proved before anyone asks whether there is such a key. Any region will do.
+func (r *request) authenticate() (err error) {
+	accessKey := ""
+	switch header, presigned := r.Header.Get("Authorization"), utils.IsPresignedURLAuth(r.view); {
+	case r.guard.Open():
+	case header != "" && presigned:
+		return invalidArgument("a request is signed in its headers or in its query, and not in both")
+	case header != "":
+		accessKey, err = r.checkHeaderSignature(header)
+	case r.query.Has("AWSAccessKeyId"):
+		accessKey, err = r.checkOldPresignature()
+	case presigned:
+		accessKey, err = r.checkPresignature()
+	}
+	if err != nil {
+		return err
+	}
+	r.caller, err = r.guard.Caller(r.ctx, accessKey)
+	if errs.Is(err, errs.Denied) && accessKey != "" {
+		return s3err.GetInvalidAccessKeyIdErr(accessKey)
+	} else if err != nil {
+		return err
+	}
+	r.ctx = r.caller.Context(r.ctx)
+	r.unpackQuery()
+	return nil
+}
+
+func (r *request) checkHeaderSignature(header string) (accessKey string, err error) {
+	s := &r.signed
+	if s.AuthData, err = utils.ParseAuthorization(header); err != nil {
+		return "", err
+	}
+	date := cmp.Or(r.Header.Get("X-Amz-Date"), r.Header.Get("Date"))
+	if s.at, err = time.Parse(amzTime, date); err != nil {
+		if s.at, err = time.Parse(time.RFC1123Z, date); err != nil {
+			return "", s3err.GetAPIError(s3err.ErrMissingDateHeader)
+		}
+	}
+	payload := r.Header.Get(headerPayload)
+	if payload == "" {
+		return "", s3err.GetAPIError(s3err.ErrMissingContentSha256)
+	}
+	s.key = r.signingKey(s.AuthData)
+	s.canonical, err = utils.CheckValidSignature(r.view, s.AuthData, s.key, payload, s.at.UTC(), r.ContentLength)
+	return s.Access, cmp.Or(err, checkTime(s.at))
+}
+
+// checkTime keeps a request from being replayed much later. S3 would blame the client, but here the clock that is wrong may be
+// the gateway's, and another gateway may serve the same request. So the refusal is one that clients retry.
+func checkTime(signed time.Time) error {
+	if utils.ValidateDate(signed) == nil {
+		return nil
+	}
+	return errs.New(errs.Unavailable, "RequestTimeTooSkewed: the request was signed at %s, and this gateway's clock says %s; one of them is wrong. Nothing was applied",
+		signed.UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
+}
+
+func (r *request) checkPresignature() (accessKey string, err error) {
+	auth, err := utils.ParsePresignedURIParts(r.view, "")
+	if err != nil {
+		return "", err
+	}
+	// The library lets a URL begin at any time, and so last for ever.
+	if at, _ := time.Parse(amzTime, auth.Date); time.Until(at) > 0 {
+		err = checkTime(at)
+	}
+	return auth.Access, cmp.Or(utils.CheckPresignedSignature(r.view, auth, r.signingKey(auth)), err)
+}
+
+// signingKey is the one step of the signature that the library keeps to itself.
+func (r *request) signingKey(auth utils.AuthData) []byte {
+	const dayBytes = len("20060102")
+	key := []byte("AWS4" + r.guard.Secret(auth.Access))
+	for _, scope := range []string{auth.Date[:dayBytes], auth.Region, "s3", "aws4_request"} {
+		mac := hmac.New(sha256.New, key)
+		mac.Write([]byte(scope))
+		key = mac.Sum(nil)
+	}
+	return key
+}
+
+// unpackQuery takes the signature out of a presigned URL's query, and makes headers again of those that were moved there.
+func (r *request) unpackQuery() {
+	for name, values := range r.query {
+		switch header := http.CanonicalHeaderKey(name); header {
+		case "X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-Expires", "X-Amz-Signedheaders", "X-Amz-Signature",
+			"Awsaccesskeyid", "Signature", "Expires":
+			delete(r.query, name)
+		default:
+			if strings.HasPrefix(header, amzPrefix) || header == "Content-Type" || header == "Content-Md5" {
+				r.Header[header] = values
+				r.view.Request().Header.Set(header, values[0])
+				delete(r.query, name)
+			}
+		}
+	}
+}

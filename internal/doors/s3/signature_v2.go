@@ -1,0 +1,68 @@
+package s3
+
+import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+)
+
+// checkOldPresignature checks a URL that was presigned by signature version 2. The library refuses those, but they are what
+// boto3 makes unless it is told otherwise.
+func (r *request) checkOldPresignature() (accessKey string, err error) {
+	accessKey, signature, until := r.query.Get("AWSAccessKeyId"), r.query.Get("Signature"), r.query.Get("Expires")
+	if expires, err := strconv.ParseInt(until, 10, 64); err != nil || expires < time.Now().Unix() {
+		return "", s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
+	}
+	// The query may spell one header in several ways, so the headers are checked as they will be used.
+	r.unpackQuery()
+	// Values are signed unescaped, so one could swallow the version that follows it, and open the newest in its place.
+	for name := range r.query {
+		if signedByVersion2(name) && strings.Contains(r.query.Get(name), "&versionId=") {
+			return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
+		}
+	}
+	mac := hmac.New(sha1.New, []byte(r.guard.Secret(accessKey)))
+	mac.Write([]byte(r.oldStringToSign(until)))
+	if !hmac.Equal([]byte(base64.StdEncoding.EncodeToString(mac.Sum(nil))), []byte(signature)) {
+		return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
+	}
+	return accessKey, nil
+}
+
+func (r *request) oldStringToSign(expires string) string {
+	var selectors []string
+	for _, name := range slices.Sorted(maps.Keys(r.query)) {
+		if signedByVersion2(name) {
+			selectors = append(selectors, strings.TrimSuffix(name+"="+r.query.Get(name), "="))
+		}
+	}
+	lines := []string{r.Method, r.Header.Get("Content-Md5"), r.Header.Get("Content-Type"), expires}
+	for _, name := range slices.Sorted(maps.Keys(r.Header)) {
+		if strings.HasPrefix(name, amzPrefix) {
+			lines = append(lines, strings.ToLower(name)+":"+strings.Join(r.Header[name], ","))
+		}
+	}
+	path := r.URL.EscapedPath()
+	if r.bucket != "" && r.key == "" {
+		path = "/" + r.bucket + "/"
+	}
+	if len(selectors) > 0 {
+		path += "?" + strings.Join(selectors, "&")
+	}
+	return strings.Join(append(lines, path), "\n")
+}
+
+func signedByVersion2(parameter string) bool {
+	switch parameter {
+	case "delete", "location", "partNumber", "tagging", "uploadId", "uploads", "versionId", "versioning", "versions":
+		return true
+	}
+	return strings.HasPrefix(parameter, overridePrefix)
+}

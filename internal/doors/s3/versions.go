@@ -1,0 +1,135 @@
+package s3
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// An object's version ID is the ref of the commit that wrote it, such as v42. What a transaction has written has none yet.
+const noVersionID = "null"
+
+func versionID(version uint64) string {
+	if version == 0 {
+		return noVersionID
+	}
+	return names.VersionRef(version)
+}
+
+func parseVersionID(id string) (uint64, error) {
+	ref, err := names.ParseRef(id)
+	if id != noVersionID && (err != nil || ref.Version == 0 || ref.Back != 0) {
+		return 0, s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, id)
+	}
+	return ref.Version, nil
+}
+
+func (r *request) setVersionID(header string, version uint64) {
+	if version != 0 {
+		r.w.Header().Set(header, versionID(version))
+	}
+}
+
+// setAt tells a reader which version of the namespace it saw, so that it can go on in that one's bucket.
+func (r *request) setAt(version uint64) {
+	r.w.Header().Set(varvepb.HeaderAt, strconv.FormatUint(version, 10))
+}
+
+// opener is the gateway's Open or Peek.
+type opener func(context.Context, gateway.Address) (*gateway.Download, error)
+
+// openVersion finds an object, at a version ID unless that is empty. The commit that wrote it may have expired while the object
+// lived on: at the bucket's own ref, or at least until the oldest version that is retained.
+func (r *request) openVersion(open opener, a gateway.Address, id string) (*gateway.Download, error) {
+	if id == "" {
+		return open(r.ctx, a)
+	}
+	version, err := parseVersionID(id)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkReached(a, version); err != nil {
+		return nil, err
+	}
+	at := func(ref string) (*gateway.Download, error) {
+		a.Ref = ref
+		d, err := open(r.ctx, a)
+		if err == nil && d.File.Version != version {
+			d.Close()
+			return nil, errs.New(errs.NotFound, "it is another version")
+		}
+		return d, err
+	}
+	for _, ref := range []string{names.VersionRef(version), a.Ref} {
+		if d, err := at(ref); !errs.Is(err, errs.NotFound) {
+			return d, err
+		}
+	}
+	ns, err := r.gateway.GetNamespace(r.ctx, &varvepb.GetNamespaceRequest{Name: a.Namespace})
+	if err != nil {
+		return nil, err
+	}
+	if d, err := at(names.VersionRef(ns.Oldest)); !errs.Is(err, errs.NotFound) {
+		return d, err
+	}
+	return nil, s3err.GetNoSuchVersionErr(a.Path, id)
+}
+
+// checkReached keeps a snapshot's bucket, or any other with a ref, from serving what was written after it.
+func (r *request) checkReached(a gateway.Address, version uint64) error {
+	if a.Ref == "" {
+		return nil
+	}
+	page, err := r.gateway.ListObjects(r.ctx, a.Namespace, a.Ref, &pb.ListObjects{Prefix: "/"})
+	if err == nil && version > page.At {
+		return s3err.GetNoSuchVersionErr(a.Path, versionID(version))
+	}
+	return err
+}
+
+func (r *request) listVersions() error {
+	l, err := r.newListing(utils.LimiterTypeMaxKeys)
+	if err != nil {
+		return err
+	}
+	from, id := &pb.Listing{After: r.query.Get("key-marker")}, r.query.Get("version-id-marker")
+	if id != "" {
+		if from.AfterVersion, err = parseVersionID(id); err != nil {
+			return err
+		}
+	}
+	result := s3response.ListVersionsResult{
+		Name: &r.bucket, Prefix: new(l.encode(l.prefix)), Delimiter: optional(l.encode(l.delimiter)), MaxKeys: &l.limit, EncodingType: l.encoding,
+		KeyMarker: new(l.encode(from.After)), VersionIdMarker: &id,
+	}
+	if err := r.fill(l, from, true); err != nil {
+		return err
+	}
+	result.CommonPrefixes, result.IsTruncated, result.NextKeyMarker = l.folders, &l.last.More, l.next()
+	if l.last.More {
+		result.NextVersionIdMarker = new(versionID(l.last.AfterVersion))
+	}
+	for _, entry := range l.entries {
+		o, id := l.object(entry, r.owner()), versionID(entry.File.Version)
+		if entry.Deleted {
+			marker := types.DeleteMarkerEntry{Key: o.Key, VersionId: &id, IsLatest: &entry.Latest, LastModified: o.LastModified, Owner: o.Owner}
+			result.DeleteMarkers = append(result.DeleteMarkers, marker)
+			continue
+		}
+		result.Versions = append(result.Versions, s3response.ObjectVersion{
+			Key: o.Key, VersionId: &id, IsLatest: &entry.Latest, LastModified: o.LastModified, Owner: o.Owner, ETag: o.ETag, Size: o.Size,
+			ChecksumAlgorithm: o.ChecksumAlgorithm, ChecksumType: o.ChecksumType, StorageClass: types.ObjectVersionStorageClassStandard,
+		})
+	}
+	return r.reply(result)
+}

@@ -1,0 +1,117 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// status must be quick, and says so if it is cut short. A question that is acted on may take longer.
+	statusPatience = 3 * time.Second
+	orderPatience  = time.Minute
+	// A larger cluster is asked more at once: one question for every two nodes.
+	leastAskedAtOnce = 32
+)
+
+// finding is one namespace's answer, or what it had said when it failed.
+type finding[T any] struct {
+	ns     *clusterpb.Namespace
+	answer T
+	err    error
+}
+
+// askAll puts a question to each of the namespaces, some at a time.
+func askAll[T any](ctx context.Context, patience time.Duration, m *cluster.Map, namespaces []*clusterpb.Namespace,
+	ask func(context.Context, *clusterpb.Namespace) (T, error),
+) []finding[T] {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	findings := make([]finding[T], len(namespaces))
+	var work errgroup.Group
+	work.SetLimit(max(leastAskedAtOnce, len(m.Nodes())/2))
+	for i, ns := range namespaces {
+		work.Go(func() error {
+			answer, err := ask(ctx, ns)
+			findings[i] = finding[T]{ns, answer, err}
+			return nil
+		})
+	}
+	_ = work.Wait() // The errors are in the findings.
+	return findings
+}
+
+// census is a count of a namespace's packs.
+type census struct {
+	// suspects are the nodes that may lack shards, and holder is the one whose packs are counted, or 0.
+	suspects []*pb.Store
+	holder   uint32
+	// fresh asks the leader, which wakes an idle group. Otherwise any replica will do.
+	fresh bool
+	// doubtCrashed also counts the packs that depend on stores which have crashed and are not checked yet.
+	doubtCrashed bool
+}
+
+// suspects returns the nodes that are down, have crashed or had another disk, or are to be taken as down (nil means none are).
+func suspects(m *cluster.Map, takenAsDown func(node uint32) bool) (stores []*pb.Store) {
+	for _, node := range m.Nodes() {
+		store := meta.StoreOf(node)
+		if store.Down = store.Down || takenAsDown != nil && takenAsDown(node.Id); store.Down || node.Incarnation > 1 || node.Crashes > 0 {
+			stores = append(stores, store)
+		}
+	}
+	return stores
+}
+
+// count never returns nil.
+func (f *Fleet) count(ctx context.Context, ns *clusterpb.Namespace, c census) (*pb.Counted, error) {
+	query := &pb.Query{Op: &pb.Query_Census{Census: &pb.Census{Stores: c.suspects, Holder: c.holder, DoubtCrashed: c.doubtCrashed}}}
+	var answer *pb.Answer
+	var err error
+	if c.fresh {
+		answer, _, err = f.meta.Query(ctx, ns, query)
+	} else {
+		answer, err = f.meta.QueryAny(ctx, ns, query)
+	}
+	if err != nil {
+		return &pb.Counted{}, err
+	}
+	return answer.Counted, nil
+}
+
+func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster.Map, c census) []finding[*pb.Counted] {
+	if !c.doubtCrashed {
+		// In time every node has restarted, and each namespace would be sent the whole list for nothing.
+		c.suspects = filter(c.suspects, func(store *pb.Store) bool { return store.Down || store.Incarnation > 1 })
+	}
+	return askAll(ctx, patience, m, likeliestFirst(liveNamespaces(m), c.suspects), func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+		return f.count(ctx, ns, c)
+	})
+}
+
+// likeliestFirst puts the namespaces with the most replicas on nodes that are down last, or the wait for them would use up the others' time.
+func likeliestFirst(namespaces []*clusterpb.Namespace, suspects []*pb.Store) []*clusterpb.Namespace {
+	down, away := map[uint32]bool{}, map[uint64]int{}
+	for _, store := range suspects {
+		down[store.Node] = store.Down
+	}
+	for _, ns := range namespaces {
+		away[ns.Id] = countFunc(ns.Replicas, func(replica uint64) bool { return down[peerOf(replica).Node] })
+	}
+	slices.SortStableFunc(namespaces, func(a, b *clusterpb.Namespace) int { return away[a.Id] - away[b.Id] })
+	return namespaces
+}
+
+// settings asks a namespace, since the map has only those that it was created with.
+func (f *Fleet) settings(ctx context.Context, ns *clusterpb.Namespace) (*varvepb.Settings, error) {
+	answer, _, err := f.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
+	return answer.GetDescription().GetSettings(), err
+}

@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// smallShardBytes stands for any write at all. STORE_FULL tells of those that have no room for a large one.
+const smallShardBytes = 4 << 10
+
+// addProtection holds each namespace's schemes against the stores. Of one that has not answered, it takes those that it was created with.
+func (r report) addProtection(counts []finding[*pb.Counted]) {
+	zones := r.m.StoresByZone()
+	var crowded, unplaceable, refusing, unprotected, rising []string
+	refusals, firstRefusal := map[string]string{}, ""
+	for _, c := range counts {
+		name, schemes := c.ns.Name, block.SchemesInUse(cmp.Or(c.answer.Settings, c.ns.FirstSettings))
+		some := func(such func(*block.Scheme) bool) bool { return slices.ContainsFunc(schemes, such) }
+		crowded = appendIf(some(func(s *block.Scheme) bool { return block.ZoneLimit(s, zones) > max(1, int(s.GetParity())) }), crowded, name)
+		unplaceable = appendIf(some(func(s *block.Scheme) bool { return block.Width(s) > total(zones) }), unplaceable, name)
+		if why := r.refusal(schemes, refusals); why != "" {
+			refusing, firstRefusal = append(refusing, name), cmp.Or(firstRefusal, why)
+		}
+		if c.answer.PackBytes > 0 {
+			r.WeakestPack = weaker(r.WeakestPack, leastMargin(c.answer, schemes), name)
+		}
+		if c.answer.Unprotected > 0 || some(func(s *block.Scheme) bool { return s.GetParity() == 0 }) {
+			unprotected = append(unprotected, name+" (its blocks)")
+		} else if len(c.ns.Replicas) < 3 {
+			unprotected = append(unprotected, name+" (its metadata)")
+		}
+		rising = appendIf(c.answer.Raising, rising, name)
+	}
+	r.addIfAny(healthWarn, "TOO_FEW_ZONES", "there are too few zones for these namespaces to survive the loss of one", crowded)
+	r.addIfAny(healthWarn, "TOO_FEW_STORES", "too few stores are in service to write or repair these namespaces", unplaceable)
+	r.addIfAny(healthWarn, "WRITES_REFUSED", "writes are being refused, since their shards have no place ("+firstRefusal+")", refusing)
+	r.addIfAny(healthWarn, "DATA_UNPROTECTED", "data survives no loss of a node; add nodes, and raise protection with `varve ns set`", unprotected)
+	r.addIfAny(healthWarn, "PROTECTION_RISING", "protection was raised, and older blocks are weaker until they have been re-coded", rising)
+}
+
+// leastMargin is never too high. Whole packs are not looked at: they are as strong as the settings ask, unless those have just been raised.
+func leastMargin(counted *pb.Counted, schemes []*block.Scheme) int32 {
+	least := int32(math.MaxInt32)
+	for _, scheme := range schemes {
+		least = min(least, int32(scheme.GetParity()))
+	}
+	if counted.Unprotected > 0 {
+		least = 0
+	} else if counted.Raising {
+		least = min(least, 1)
+	}
+	if counted.LeastMargin != nil {
+		least = min(least, *counted.LeastMargin)
+	}
+	return least
+}
+
+// refusal asks what a gateway would, and returns why a pack of one of the schemes cannot be placed, or "".
+// A search that fails is long, so `known` keeps each scheme's answer.
+func (r report) refusal(schemes []*block.Scheme, known map[string]string) string {
+	for _, scheme := range schemes {
+		name := block.FormatScheme(scheme)
+		if _, asked := known[name]; !asked {
+			_, err := r.m.Place(scheme, smallShardBytes, nil)
+			known[name] = errs.From(err, errs.Unavailable).GetMessage()
+		}
+		if known[name] != "" {
+			return known[name]
+		}
+	}
+	return ""
+}

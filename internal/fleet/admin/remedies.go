@@ -1,0 +1,41 @@
+package admin
+
+// Remedy is what an operator does about a health code. docs/operating.md says more of each.
+type Remedy struct{ Code, Text string }
+
+// Remedies has one for every code.
+func Remedies() []Remedy {
+	return []Remedy{
+		{"ROOT_UNAVAILABLE", "Start the root's nodes again. Existing namespaces go on meanwhile."},
+		{"NODE_DOWN", "Start them again, on an empty disk if need be. Remove one that is gone for good with `varve node rm`. If one runs, others cannot reach its address in `varve node ls`."},
+		{"NODE_SILENT", "Start them again, or mend the network between them and the node that was asked; `varve node ls` has their addresses."},
+		{"NODE_DRAINING", "Wait with `varve node drain NAME`, and then `varve node rm NAME`; or call it off with --cancel."},
+		{"GROUP_DEGRADED", "Nothing, if there are meta nodes enough: the replica is replaced after --replace-after."},
+		{"GROUP_NO_MAJORITY", "Bring their nodes back, with their disks: those that are named here as down or silent. Wipe and remove none."},
+		{"GROUP_WAITING", "Start the node that is waited for. Remove it only if it will never return."},
+		{"REPLICAS_DIFFER", "Bring the group's other replicas back, so that a majority can say which is right."},
+		{"META_DAMAGED", "Nothing, while the other nodes are up. If it happens again, replace the disk."},
+		{"META_DISK_FAILED", "Look at the disk, and restart the node on it or on a new one."},
+		{"META_DISK_FULL", "Free some room on that disk, but delete nothing in the node's directory. Then raise --reserve-bytes."},
+		{"STORE_DISK_FAILED", "Look at the disk, and restart the node on it or on a new one."},
+		{"STORE_FULL", "Add stores, or let old versions expire with `varve ns set NS --keep-for`."},
+		{"TOO_FEW_STORES", "Add stores, or bring back those that are written off or draining."},
+		{"TOO_FEW_ZONES", "Add stores in another zone."},
+		{"WRITES_REFUSED", "Bring stores back, or add some."},
+		{"DATA_UNPROTECTED", "Add nodes, and then raise the protection with `varve ns set`."},
+		{"PROTECTION_RISING", "Wait until the older blocks are re-coded."},
+		{"PACKS_DEGRADED", "Bring nodes back, or wait for repair, which begins after --repair-after at the latest. Stop no other node."},
+		{"PACKS_LOST", "Bring nodes back, with their disks. Failing that, upload again what `varve lost NS` lists."},
+		{"PACKS_CROWDED", "Nothing, if the other zones have stores with room: the shards are moved."},
+		{"PACKS_UNCOUNTED", "Bring back the nodes of those namespaces. If they are up they were slow, so ask again."},
+	}
+}
+
+func remedyFor(code string) string {
+	for _, remedy := range Remedies() {
+		if remedy.Code == code {
+			return remedy.Text
+		}
+	}
+	return ""
+}

@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
+)
+
+const (
+	kindReplicas = transport.KindFleet + iota // empty, answered by Replicas
+	kindReport                                // empty, answered by Report
+
+	answerPatience = 2 * time.Second
+	handOverPause  = 5 * time.Millisecond
+	// A transfer that has not worked after this many pauses is tried with the next voter.
+	pausesPerHeir = 40
+)
+
+// Serve has a node say what its replicas are fit for, and give its report, to which is added what is wrong with them.
+// The host is nil without the meta role.
+func Serve(net *transport.Net, host *consensus.Host, report func() *fleetpb.Report) {
+	net.Handle(kindReplicas, func(_ transport.Peer, _ []byte, reply transport.Reply) {
+		if reply != nil {
+			reply(replicasOf(host), nil)
+		}
+	})
+	net.Handle(kindReport, func(_ transport.Peer, _ []byte, reply transport.Reply) {
+		if reply != nil {
+			reply(withSoundness(report(), host), nil)
+		}
+	})
+}
+
+func replicasOf(host *consensus.Host) *fleetpb.Replicas {
+	replicas := &fleetpb.Replicas{}
+	if host == nil {
+		return replicas
+	}
+	for _, group := range host.Groups() {
+		status, held := host.Status(group)
+		if !held || status.Stopped != nil || status.Recovering {
+			continue
+		}
+		replica := &fleetpb.Replica{Group: group, Id: uint64(status.Self), Term: status.Term}
+		if status.Leader == status.Self {
+			replica.Voters, replica.CaughtUp = numbers(status.Voters), numbers(status.CaughtUp)
+		}
+		replicas.Replicas = append(replicas.Replicas, replica)
+	}
+	return replicas
+}
+
+func numbers(replicas []consensus.ReplicaID) []uint64 {
+	all := make([]uint64, len(replicas))
+	for i, replica := range replicas {
+		all[i] = uint64(replica)
+	}
+	return all
+}
+
+// turnout is what the members say of themselves just now. The map's marks come seconds later.
+type turnout struct {
+	answered map[uint32]bool
+	replicas map[uint64][]*fleetpb.Replica // by group
+}
+
+func (f *Fleet) callOut(m *cluster.Map) turnout {
+	t := turnout{answered: map[uint32]bool{}, replicas: map[uint64][]*fleetpb.Replica{}}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range m.Members() {
+		calls.Add(1)
+		f.net.Go(cluster.Peer(node), transport.Calls, kindReplicas, transport.Raw(nil), answerPatience, func(response []byte, err error) {
+			defer calls.Done()
+			answer := &fleetpb.Replicas{}
+			if err != nil || answer.UnmarshalVT(response) != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			t.answered[node.Id] = true
+			for _, replica := range answer.Replicas {
+				t.replicas[replica.Group] = append(t.replicas[replica.Group], replica)
+			}
+		})
+	}
+	calls.Wait()
+	return t
+}
+
+// keepsMajority reports whether a group has a leader now, and enough voters that keep pace and may vote
+// on the nodes that stay.
+func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool {
+	var leader *fleetpb.Replica
+	for _, replica := range t.replicas[group] {
+		if len(replica.Voters) > 0 && replica.Term >= leader.GetTerm() {
+			leader = replica
+		}
+	}
+	working := countFunc(t.replicas[group], func(replica *fleetpb.Replica) bool {
+		return !leaves(peerOf(replica.Id).Node) &&
+			slices.Contains(leader.GetVoters(), replica.Id) && slices.Contains(leader.GetCaughtUp(), replica.Id)
+	})
+	return 2*working > len(leader.GetVoters())
+}
+
+// HandOver gives the groups that a node leads to other voters, so that its stop costs them no election.
+// It returns once it leads none that has an heir, or ctx has ended.
+func HandOver(ctx context.Context, host *consensus.Host) {
+	host.Retire()
+	ticker := time.NewTicker(handOverPause)
+	defer ticker.Stop()
+	for pauses := 0; ; pauses++ {
+		leads := false
+		for _, group := range host.Groups() {
+			status, _ := host.Status(group)
+			heirs := slices.DeleteFunc(slices.Clone(status.CaughtUp), func(id consensus.ReplicaID) bool {
+				return id == status.Self || !slices.Contains(status.Voters, id)
+			})
+			if leads = leads || len(heirs) > 0; len(heirs) > 0 && pauses%pausesPerHeir == 0 {
+				host.Transfer(group, heirs[(group+uint64(pauses/pausesPerHeir))%uint64(len(heirs))])
+			}
+		}
+		if !leads {
+			return
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

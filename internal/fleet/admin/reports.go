@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
+)
+
+// nodeReport is a node's answer, which is nil if it gave none.
+type nodeReport struct {
+	node *clusterpb.Node
+	*fleetpb.Report
+}
+
+type nodeReports []nodeReport
+
+// askReports asks each node that is not marked down. The root cannot be asked in their place: what is wrong may be
+// what keeps it from hearing of it.
+func (f *Fleet) askReports(m *cluster.Map) nodeReports {
+	asked := filter(m.Members(), func(node *clusterpb.Node) bool { return !node.Down })
+	reports := make(nodeReports, len(asked))
+	var calls sync.WaitGroup
+	for i, node := range asked {
+		calls.Add(1)
+		reports[i].node = node
+		f.net.Go(cluster.Peer(node), transport.Control, kindReport, transport.Raw(nil), answerPatience, func(response []byte, err error) {
+			defer calls.Done()
+			if answer := new(fleetpb.Report); err == nil && answer.UnmarshalVT(response) == nil {
+				reports[i].Report = answer
+			}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+func (reports nodeReports) silent() map[uint32]bool {
+	silent := map[uint32]bool{}
+	for _, said := range reports {
+		silent[said.node.Id] = said.Report == nil
+	}
+	return silent
+}
+
+// silences are what one status leaves for the next. A node that only its watchers reach is never marked down.
+type silences struct {
+	tooLong time.Duration
+
+	mu    sync.Mutex
+	since map[transport.Peer]time.Time
+}
+
+// note returns the nodes that have answered no status for too long. One missed answer says little: the node may be busy.
+func (s *silences) note(reports nodeReports, now time.Time) (lasting []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	since := map[transport.Peer]time.Time{}
+	for _, said := range reports {
+		if peer := cluster.Peer(said.node); said.Report == nil {
+			since[peer] = cmp.Or(s.since[peer], now)
+			lasting = appendIf(now.Sub(since[peer]) > s.tooLong, lasting, said.node.Name)
+		}
+	}
+	s.since = since
+	return lasting
+}
+
+func withSoundness(report *fleetpb.Report, host *consensus.Host) *fleetpb.Report {
+	if host == nil {
+		return report
+	}
+	disk := host.Soundness()
+	report.MetaDamaged, report.MetaFailed, report.MetaFull = disk.Damage != nil || disk.Blank, disk.Failure != nil && disk.Damage == nil, host.DiskFull()
+	for _, group := range host.Groups() {
+		if status, _ := host.Status(group); status.Disputed && status.Stopped == nil {
+			report.Disputed = append(report.Disputed, group)
+		}
+	}
+	return report
+}
+
+func (r report) addReports(reports nodeReports) {
+	var damaged, failed, full, differing []string
+	r.Builds = map[string]uint32{}
+	for _, said := range reports {
+		name := said.node.Name
+		if said.Report == nil {
+			r.NodesSilent = appendIf(!r.m.Node(said.node.Id).GetDown(), r.NodesSilent, name)
+			continue
+		}
+		r.Builds[said.Build]++
+		damaged, failed, full = appendIf(said.MetaDamaged, damaged, name), appendIf(said.MetaFailed, failed, name), appendIf(said.MetaFull, full, name)
+		for _, group := range said.Disputed {
+			differing = append(differing, r.groupName(group)+" on "+name)
+		}
+	}
+	slices.Sort(r.NodesSilent)
+	r.addIfAny(healthError, "REPLICAS_DIFFER", "replicas hold different rows, and no majority says which are right, so none is stopped or copied", differing)
+	r.addIfAny(healthWarn, "META_DAMAGED", "nodes' logs or tables are damaged, and are rebuilt once their groups and the root can do without them", damaged)
+	r.addIfAny(healthWarn, "META_DISK_FAILED", "nodes' disks have failed, so they run no replica until they are restarted", failed)
+	r.addIfAny(healthWarn, "META_DISK_FULL", "the disks under nodes' logs and tables are full, so their replicas take no commits", full)
+}
+
+func (r report) groupName(group uint64) string {
+	if group == cluster.RootGroup {
+		return rootName
+	}
+	return r.m.NamespaceByID(group).GetName()
+}

@@ -1,0 +1,225 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	healthOK    = "ok"
+	healthWarn  = "warn"
+	healthError = "error"
+)
+
+// report is a status in the making.
+type report struct {
+	*varvepb.StatusResponse
+	m *cluster.Map
+	// unmarked are the nodes that are taken as down since they are silent, while there is no root to mark them.
+	unmarked map[uint32]bool
+}
+
+// Status says what this node can find out about the cluster's health. It does not need the root.
+func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.StatusResponse, error) {
+	reports := inBackground(func() nodeReports { return f.askReports(f.maps.Map()) })
+	m, leader, rootErr := f.refresh(ctx)
+	waits := inBackground(func() []rollback.Wait { return f.askWaits(ctx, m, rootErr == nil) })
+	r := report{StatusResponse: &varvepb.StatusResponse{ClusterId: m.ClusterID(), Health: healthOK, Namespaces: uint32(len(liveNamespaces(m)))}, m: m}
+	for _, replica := range m.Root() {
+		r.RootReplicas = append(r.RootReplicas, nodeName(m, peerOf(replica).Node))
+	}
+	if rootErr != nil {
+		r.add(healthError, "ROOT_UNAVAILABLE", "the root group does not answer: namespaces cannot be created, and what is said here of nodes may be old")
+		r.unmarked = reports().silent()
+	} else {
+		r.RootLeader = nodeName(m, leader)
+	}
+	counts := f.countAll(ctx, statusPatience, m, census{suspects: suspects(m, func(node uint32) bool { return r.unmarked[node] })})
+	r.addNodes()
+	if lasting := f.silences.note(reports(), time.Now()); rootErr == nil {
+		r.addIfAny(healthWarn, "NODE_SILENT", "nodes have long given this gateway no answer, but count as up, since others hear them", lasting)
+	}
+	r.addGroups()
+	r.addHomes()
+	r.addWaits(waits())
+	r.addReports(reports())
+	r.addProtection(counts)
+	r.addPacks(counts)
+	r.addBytes(counts)
+	r.addRepair(reports(), counts)
+	r.addLoad(reports())
+	r.addWrites(reports())
+	return r.StatusResponse, nil
+}
+
+// inBackground begins some work, and returns what waits for its result.
+func inBackground[T any](work func() T) func() T {
+	done := make(chan T, 1)
+	go func() { done <- work() }()
+	return sync.OnceValue(func() T { return <-done })
+}
+
+func (r report) away(node *clusterpb.Node) bool { return node.Down || r.unmarked[node.Id] }
+
+func nodeName(m *cluster.Map, id uint32) string {
+	if node := m.Node(id); node != nil {
+		return node.Name
+	}
+	return fmt.Sprintf("node %d", id)
+}
+
+func (r report) addHomes() {
+	counts := map[uint32]uint32{}
+	for _, replicaSet := range r.m.ReplicaSets {
+		counts[replicaSet.Home]++
+	}
+	names := func(ids []uint32) (names []string) {
+		for _, id := range ids {
+			names = append(names, nodeName(r.m, id))
+		}
+		return names
+	}
+	for _, home := range r.m.Homes() {
+		if counts[home.Id] > 0 && len(home.Nodes) > 0 {
+			r.Homes = append(r.Homes, &varvepb.Home{Nodes: names(home.Nodes), Gateways: names(home.Gateways), Namespaces: counts[home.Id], Hot: home.Hot, Cells: home.Cells})
+		}
+	}
+}
+
+// askWaits asks nobody while the root answers, every node is up and no replica is lost, since nobody can then be missed.
+func (f *Fleet) askWaits(ctx context.Context, m *cluster.Map, rootAnswers bool) []rollback.Wait {
+	members, lost := m.Members(), false
+	for group, replicaSet := range m.ReplicaSets {
+		lost = lost || slices.ContainsFunc(replicaSet.Replicas, func(replica *clusterpb.Replica) bool { return m.Lost(group, consensus.ReplicaID(replica.Id)) })
+	}
+	if rootAnswers && !lost && !slices.ContainsFunc(members, (*clusterpb.Node).GetDown) {
+		return nil
+	}
+	return rollback.AskWaits(ctx, f.net, members)
+}
+
+func (r report) add(severity, code, message string) {
+	r.Problems = append(r.Problems, &varvepb.Problem{Code: code, Severity: severity, Message: message, Remedy: remedyFor(code)})
+	if r.Health != healthError {
+		r.Health = severity
+	}
+}
+
+func (r report) addIfAny(severity, code, message string, culprits []string) {
+	if len(culprits) > 0 {
+		r.add(severity, code, naming(message, culprits))
+	}
+}
+
+func appendIf(condition bool, list []string, name string) []string {
+	if condition {
+		return append(list, name)
+	}
+	return list
+}
+
+func (r report) addNodes() {
+	var down, unmarked, draining, dead, full []string
+	members := r.m.Members()
+	for _, node := range members {
+		down = appendIf(node.Down, down, node.Name)
+		unmarked = appendIf(!node.Down && r.away(node), unmarked, node.Name)
+		draining = appendIf(node.Draining, draining, node.Name)
+		dead = appendIf(node.StoreDead, dead, node.Name)
+		full = appendIf(!node.Down && cluster.InService(node) && node.FreeBytes < block.MaxBytes, full, node.Name)
+		if !r.away(node) && cluster.InService(node) {
+			r.FreeBytes += node.FreeBytes
+		}
+	}
+	r.Nodes, r.NodesDown, r.NodesUp = describe(r.m, members), uint32(len(down)), uint32(len(members)-len(down))
+	r.Zones = r.countZones()
+	r.addIfAny(healthWarn, "NODE_DOWN", "nodes are down", down)
+	r.addIfAny(healthWarn, "NODE_SILENT", "nodes do not answer, and count as down for groups and packs, though there is no root to mark them", unmarked)
+	r.addIfAny(healthWarn, "NODE_DRAINING", "nodes are draining, or are drained and wait for `varve node rm`", draining)
+	r.addIfAny(healthWarn, "STORE_DISK_FAILED", "stores' disks have failed, so their shards are rebuilt elsewhere", dead)
+	r.addIfAny(healthWarn, "STORE_FULL", "stores have no room for a full block", full)
+}
+
+func (r report) addGroups() {
+	var short, stopped []string
+	hosts := countFunc(r.m.Nodes(), func(node *clusterpb.Node) bool { return node.Meta && !r.away(node) && !node.Draining })
+	for _, g := range groups(r.m) {
+		present := countFunc(g.replicas, func(replica uint64) bool {
+			node := r.m.Current(peerOf(replica))
+			return node != nil && !r.away(node) && !r.m.Lost(g.id, consensus.ReplicaID(replica))
+		})
+		// A dismissal is carried out even if the voter has come back.
+		leaving := countFunc(g.replicas, func(replica uint64) bool {
+			return r.m.Replica(g.id, consensus.ReplicaID(replica)).GetStage() == cluster.Leaving
+		})
+		r.WeakestGroup = weaker(r.WeakestGroup, int32(present-len(g.replicas)/2-1), g.name)
+		if 2*present <= len(g.replicas) {
+			stopped = append(stopped, g.name)
+		} else if size := int(r.m.ReplicaSet(g.id).GetSize()); present < len(g.replicas) || present-leaving < size && size <= hosts {
+			short = append(short, g.name)
+		}
+	}
+	r.addIfAny(healthWarn, "GROUP_DEGRADED", "groups are short of a replica", short)
+	r.addIfAny(healthError, "GROUP_NO_MAJORITY", "groups have lost their majority, and refuse writes and fresh reads", stopped)
+}
+
+// addWaits names who is waited for under rule 8, which is the one wait that may need an operator.
+func (r report) addWaits(waits []rollback.Wait) {
+	var culprits, commands []string
+	for _, wait := range waits {
+		waiter := "node " + nodeName(r.m, wait.Node)
+		if wait.Group == cluster.RootGroup {
+			waiter = rootName
+		} else if ns := r.m.NamespaceByID(wait.Group); ns != nil {
+			waiter = ns.Name
+		}
+		var missing []string
+		for _, peer := range wait.For {
+			missing = append(missing, nodeName(r.m, peer.Node))
+			commands = append(commands, "`varve node rm "+nodeName(r.m, peer.Node)+"`")
+		}
+		culprits = appendIf(len(missing) > 0, culprits, waiter+" for "+strings.Join(missing, " and "))
+	}
+	slices.Sort(culprits)
+	slices.Sort(commands)
+	if len(culprits) > 0 {
+		r.add(healthError, "GROUP_WAITING", reasons{
+			naming("a disk that has restarted may be older than it looks, so these wait for a voter to return", slices.Compact(culprits)),
+			naming("start the node again, on an empty disk if its own is lost, or say that it is gone for good", slices.Compact(commands)),
+		}.String())
+	}
+}
+
+func total(byZone map[string]int) (sum int) {
+	for _, count := range byZone {
+		sum += count
+	}
+	return sum
+}
+
+func (r report) addPacks(counts []finding[*pb.Counted]) {
+	var degraded, lost, crowded, uncounted []string
+	for _, c := range counts {
+		r.PacksDegraded, r.PacksLost = r.PacksDegraded+c.answer.Degraded, r.PacksLost+c.answer.Lost
+		degraded = appendIf(c.answer.Degraded > 0, degraded, c.ns.Name)
+		lost = appendIf(c.answer.Lost > 0, lost, c.ns.Name)
+		crowded = appendIf(c.answer.Crowded > 0, crowded, c.ns.Name)
+		uncounted = appendIf(c.err != nil, uncounted, c.ns.Name)
+	}
+	r.addIfAny(healthWarn, "PACKS_DEGRADED", "packs can be read, but are short of shards", degraded)
+	r.addIfAny(healthError, "PACKS_LOST", "packs cannot be read unless nodes return or their files are uploaded again; `varve lost NS` lists the files", lost)
+	r.addIfAny(healthWarn, "PACKS_CROWDED", "packs have too many shards in one zone, and may not survive its loss until they are moved", crowded)
+	r.addIfAny(healthWarn, "PACKS_UNCOUNTED", "namespaces did not finish counting their packs, so the counts are too low", uncounted)
+}

@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// OkToStop says whether, without the nodes, every group keeps a working majority, every pack that can be read still
+// can, and writes can be placed. A node that does not answer counts as down, whatever its mark.
+func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varvepb.OkToStopResponse, error) {
+	if len(r.Names) == 0 {
+		return nil, errs.New(errs.Invalid, "name the nodes that are to be stopped")
+	}
+	m, _, rootErr := f.refresh(ctx)
+	stopping := map[uint32]bool{}
+	for _, name := range r.Names {
+		node, err := member(m, name)
+		if err != nil && rootErr == nil {
+			return nil, err
+		}
+		stopping[node.GetId()] = true
+	}
+	if rootErr != nil {
+		return &varvepb.OkToStopResponse{Reasons: []string{"the root group does not answer"}}, nil
+	}
+	// This comes first, since it wakes each group and has it choose a leader if it lacks one.
+	settings := askAll(ctx, orderPatience, m, liveNamespaces(m), f.settings)
+	t := f.callOut(m)
+	silent := func(node uint32) bool { return !t.answered[node] }
+	away := func(node uint32) bool { return stopping[node] || silent(node) }
+
+	var why reasons
+	var stalled []string
+	for _, g := range groups(m) {
+		stalled = appendIf(!t.keepsMajority(g.id, away), stalled, g.name)
+	}
+	why.addIfAny("groups would lack a majority of voters that keep pace and are not in recovery", stalled)
+	if !slices.ContainsFunc(m.Members(), func(node *clusterpb.Node) bool { return node.Gateway && !away(node.Id) }) {
+		why = append(why, "no gateway would be left")
+	}
+	var answering []*clusterpb.Namespace
+	var mute, unwritable []string
+	for _, s := range settings {
+		if mute = appendIf(s.err != nil, mute, s.ns.Name); s.err == nil {
+			answering = append(answering, s.ns)
+			unwritable = appendIf(!staysWritable(m, s.answer, silent, away), unwritable, s.ns.Name)
+		}
+	}
+	why.addIfAny("too few stores would be left to place writes", unwritable)
+	var unreadable, doubted []string
+	for _, found := range f.becomeUnreadable(ctx, m, answering, silent, away) {
+		if mute = appendIf(found.err != nil, mute, found.ns.Name); found.err == nil {
+			unreadable = appendIf(found.answer.Lost > 0, unreadable, fmt.Sprintf("%d of %s", found.answer.Lost, found.ns.Name))
+			doubted = appendIf(found.answer.Doubted > 0, doubted, fmt.Sprintf("%d of %s", found.answer.Doubted, found.ns.Name))
+		}
+	}
+	why.addIfAny("packs would become unreadable", unreadable)
+	why.addIfAny("packs would depend on stores that have restarted, and whose shards are not checked yet", doubted)
+	why.addIfAny("namespaces did not count their packs", mute)
+	return &varvepb.OkToStopResponse{Ok: len(why) == 0, Reasons: why}, nil
+}
+
+// staysWritable does not hold it against a stop that the cluster is full already.
+func staysWritable(m *cluster.Map, settings *varvepb.Settings, awayNow, awayThen func(node uint32) bool) bool {
+	for _, scheme := range block.SchemesInUse(settings) {
+		_, now := m.Place(scheme, 1, func(node uint32) bool { return !awayNow(node) })
+		_, then := m.Place(scheme, 1, func(node uint32) bool { return !awayThen(node) })
+		if then != nil && (now == nil || !errs.Is(then, errs.Full)) {
+			return false
+		}
+	}
+	return true
+}
+
+// becomeUnreadable counts packs as they would be. Those that are unreadable already do not count as lost.
+func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces []*clusterpb.Namespace,
+	awayNow, awayThen func(node uint32) bool,
+) []finding[*pb.Counted] {
+	now, then := census{suspects: suspects(m, awayNow), fresh: true}, census{suspects: suspects(m, awayThen), fresh: true, doubtCrashed: true}
+	return askAll(ctx, orderPatience, m, namespaces, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+		after, err := f.count(ctx, ns, then)
+		if err != nil || after.Lost == 0 {
+			return after, err
+		}
+		before, err := f.count(ctx, ns, now)
+		after.Lost -= min(before.Lost, after.Lost)
+		return after, err
+	})
+}

@@ -1,0 +1,146 @@
+package membership
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
+)
+
+const (
+	maxApplications = 64
+	// openingRounds of greetings follow each start. There are several in case one is lost.
+	openingRounds = 3
+)
+
+// ServeHTTP serves GreetPath and JoinPath.
+func (m *Member) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == JoinPath {
+		application := &membershippb.Application{}
+		answer(w, r, application, func() (message, error) { return m.sponsor(r.Context(), application) })
+		return
+	}
+	greeting := &membershippb.Greeting{}
+	answer(w, r, greeting, func() (message, error) { return m.standing(greeting), nil })
+}
+
+func (m *Member) standing(greeting *membershippb.Greeting) *membershippb.Standing {
+	current := m.Maps.Map()
+	_, leads := m.rootStatus()
+	standing := &membershippb.Standing{
+		ClusterId: m.Identity.ClusterId, DiskId: m.Identity.DiskId, Epoch: current.Epoch(),
+		NameEpoch:        current.NodeNamed(greeting.Name).GetEpoch(),
+		LeadsSettledRoot: leads && m.RootSettled(),
+	}
+	for _, node := range current.Nodes() {
+		if !node.Down {
+			standing.NodesUp++
+		}
+	}
+	if greeting.ClusterId == m.Identity.ClusterId {
+		m.Addresses.note(greeting.Caller, false)
+		standing.Delta = current.Since(greeting.Epoch)
+		standing.Moved = append([]*membershippb.Whereabouts{m.whereabouts()}, m.Addresses.moved()...)
+	}
+	return standing
+}
+
+func (m *Member) whereabouts() *membershippb.Whereabouts {
+	return &membershippb.Whereabouts{Node: m.self.Node, Incarnation: m.self.Incarnation, Address: m.Address}
+}
+
+// sponsor takes a newcomer's join to the root.
+func (m *Member) sponsor(ctx context.Context, application *membershippb.Application) (*membershippb.Admission, error) {
+	if application.ClusterId != m.Identity.ClusterId || application.Join == nil {
+		return nil, errs.New(errs.Unavailable, "the node at %s is of cluster %s", m.Address, m.Identity.ClusterId)
+	}
+	select {
+	case m.applications <- struct{}{}:
+		defer func() { <-m.applications }()
+	default:
+		return nil, errs.New(errs.Overloaded, "too many nodes are joining through %s", m.Address)
+	}
+	result, err := m.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_Join{Join: application.Join}})
+	if err != nil {
+		return nil, err
+	}
+	current := m.Maps.Map()
+	if current.Epoch() < result.Epoch {
+		return nil, errs.New(errs.Unavailable, "the join has not reached the map at %s yet", m.Address)
+	}
+	return &membershippb.Admission{Disk: result.Disk, Map: current.Since(0)}, nil
+}
+
+// seek greets other nodes by address for as long as links cannot do the job. It also does so at each start,
+// since they may still dial an address that this node had for a while, and that the map never showed.
+func (m *Member) seek(ctx context.Context) {
+	reached := map[string]bool{}
+	for round := 0; ctx.Err() == nil; round++ {
+		rest := m.round
+		if lost := m.lost(); lost || round < openingRounds {
+			addresses, began := slices.DeleteFunc(m.landmarks(), func(address string) bool { return !lost && reached[address] }), time.Now()
+			greeting := &membershippb.Greeting{ClusterId: m.Identity.ClusterId, Epoch: m.Maps.Map().Epoch(), Caller: m.whereabouts()}
+			for i, standing := range m.greeter.GreetAll(ctx, addresses, greeting) {
+				if standing.GetClusterId() == m.Identity.ClusterId {
+					reached[addresses[i]] = true
+					m.takeIn(standing, lost)
+				}
+			}
+			if len(m.Maps.Map().Cells()) > 1 {
+				rest += crowdRest(began)
+			}
+		}
+		pause(ctx, rest, nil)
+	}
+}
+
+func (m *Member) takeIn(standing *membershippb.Standing, lost bool) {
+	m.Maps.Merge(standing.Delta)
+	// The first speaks of itself. The rest is hearsay: a last resort, and worthless if it corrects an older map.
+	for i, where := range standing.Moved {
+		if i == 0 || (lost && standing.Epoch >= m.Maps.Map().Epoch()) {
+			m.Addresses.note(where, i > 0)
+		}
+	}
+}
+
+// crowdRest is how much longer to wait after greetings that were slow. Each is a handshake, and hundreds of nodes
+// that start together all greet the same few, who would else spend all their time on callers that have given up.
+func crowdRest(began time.Time) time.Duration {
+	return rand.N(1 + 3*min(time.Since(began), greetTimeout))
+}
+
+// lost reports whether this node has no map, is not where the map says, or hears from none of its peers.
+func (m *Member) lost() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	current := m.Maps.Map()
+	return current.Current(m.self).GetAddress() != m.Address || (len(current.Nodes()) > 1 && m.lonelyRounds >= suspectRounds)
+}
+
+// landmarks returns the addresses worth a greeting: those to join, the root's, and one member's in case all these are gone.
+func (m *Member) landmarks() []string {
+	current := m.Maps.Map()
+	var peers []transport.Peer
+	for _, replica := range current.Root() {
+		peers = append(peers, consensus.ReplicaID(replica).Peer())
+	}
+	if nodes := current.Nodes(); len(nodes) > 0 {
+		peers = append(peers, transport.Peer{Node: nodes[rand.IntN(len(nodes))].Id})
+	}
+	addresses := slices.Clone(m.Join)
+	for _, peer := range peers {
+		if address, ok := m.Addresses.Lookup(peer.Node); ok {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == m.Address })
+}

@@ -1,0 +1,155 @@
+// Package membership owns a node's place in the cluster: how it becomes a member, who watches it, and how the
+// map reaches it.
+//
+// A Newcomer founds a cluster or joins one. From then on a Member:
+//
+//   - pings a few fixed peers, and tells the root when a mark looks wrong (watch.go, graph.go);
+//   - passes changes of the map on to those peers, and saves the map (spread.go, disk.go);
+//   - keeps its links to its cell and its homes open (warm.go);
+//   - keeps its own record true (self.go), and finds the others again if it loses them (greet.go);
+//   - while it leads the root, marks nodes down and up (judge.go) and writes them off (writeoff.go).
+//
+// It promises that an idle node's work does not grow with the cluster, that the root hears only of changes,
+// and that a mark needs most of the watchers that can be asked. Marks are hints for placement and repair:
+// no answer's truth depends on them.
+package membership
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
+)
+
+const (
+	kindPing    = transport.KindMembership + iota // Ping, answered by a Ping unless it is a push
+	kindFetch                                     // Ping, answered by a Delta
+	kindDoubt                                     // Doubt, one way, to the root's replicas
+	kindInquire                                   // Doubt, answered by a Testimony
+)
+
+// Config is what a node needs both before and after it is a member.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// Address is where other nodes reach this one.
+	Address string
+	// Join holds the addresses of some other nodes. It may hold this node's too.
+	Join []string
+	// DownAfter is how long a node may be silent before it is marked down.
+	DownAfter time.Duration
+	// RepairAfter is how long a node may be down before it is written off.
+	RepairAfter time.Duration
+	// Cores is what the node says of itself, or 0.
+	Cores uint32
+	// Dial is nil for TCP.
+	Dial Dial
+	Log  *slog.Logger
+}
+
+// round is the time between two pings of a peer.
+func (c Config) round() time.Duration { return min(c.DownAfter/6, time.Second) }
+
+// Parts are the parts of a running node that a Member works with.
+type Parts struct {
+	Identity  *membershippb.Identity
+	Net       *transport.Net
+	Maps      *cluster.Cache
+	Addresses *Addresses
+	Meta      *meta.Client
+	// Host is nil without the meta role, and FreeBytes and StoreDead without the store role.
+	Host      *consensus.Host
+	FreeBytes func() uint64
+	StoreDead func() bool
+	// RootSettled reports whether the root's replicas are where they should be. It comes with Host.
+	RootSettled func() bool
+}
+
+// Member does a node's share of the cluster's upkeep of itself.
+type Member struct {
+	Config
+	Parts
+	round   time.Duration
+	self    transport.Peer
+	greeter *Greeter
+
+	// ahead holds a peer whose map is newer than can be reached by the deltas in hand.
+	ahead  chan transport.Peer
+	doubts chan *membershippb.Doubt
+	// applications bounds the joins that are on their way to the root.
+	applications chan struct{}
+
+	mu      sync.Mutex
+	watched map[transport.Peer]*watched
+	// lonelyRounds counts the rounds since any ping was answered.
+	lonelyRounds int
+	graph        *graph
+	graphEpoch   uint64
+}
+
+// NewMember registers the member's handlers with the Net. Run does the rest.
+func NewMember(config Config, parts Parts) *Member {
+	m := &Member{
+		Config: config, Parts: parts,
+		round: config.round(), self: parts.Net.Self(), greeter: NewGreeter(config.Dial),
+		ahead:        make(chan transport.Peer, 1),
+		doubts:       make(chan *membershippb.Doubt, maxInquiries),
+		applications: make(chan struct{}, maxApplications),
+		watched:      map[transport.Peer]*watched{},
+		graph:        newGraph(nil),
+	}
+	m.Net.Handle(kindPing, m.handlePing)
+	m.Net.Handle(kindFetch, m.handleFetch)
+	m.Net.Handle(kindDoubt, m.handleDoubt)
+	m.Net.Handle(kindInquire, m.handleInquiry)
+	return m
+}
+
+// Run works until ctx ends, and then returns nil. An error means that the node must stop.
+func (m *Member) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	loops := []func(context.Context){m.watch, m.pushMaps, m.fetchMaps, m.saveMaps, m.seek, m.keepWarm}
+	if m.Host != nil {
+		loops = append(loops, m.judge, m.writeOff, m.followMap)
+	}
+	for _, loop := range loops {
+		group.Go(func() error {
+			loop(ctx)
+			return nil
+		})
+	}
+	group.Go(func() error { return m.keepRecord(ctx) })
+	group.Go(func() error { return m.awaitReplacement(ctx) })
+	return group.Wait()
+}
+
+// currentGraph returns the graph of the newest map. Its records may be older, in ways that do not shape it.
+func (m *Member) currentGraph() *graph {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if current := m.Maps.Map(); current.FatesEpoch() != m.graphEpoch {
+		m.graph, m.graphEpoch = newGraph(current.Nodes()), current.FatesEpoch()
+	}
+	return m.graph
+}
+
+// pause waits until the time has passed, `wake` is ready or ctx has ended. It reports whether ctx goes on.
+func pause(ctx context.Context, limit time.Duration, wake <-chan struct{}) bool {
+	timer := time.NewTimer(limit)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-timer.C:
+	case <-wake:
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,116 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
+)
+
+// A store that has less than fullBytes counts as full until it has roomyBytes. The gap keeps a store
+// at the edge from changing the map all the time.
+const (
+	fullBytes  = 1 << 20
+	roomyBytes = 4 << 20
+)
+
+// ReportedBytes is the free space that a store's record should show.
+func ReportedBytes(free uint64) uint64 {
+	if free < fullBytes {
+		return 0
+	}
+	return free
+}
+
+// worthReporting says whether free space has changed enough to tell every node. Other changes than to and from
+// full only shift the weights of placement, and wait until the store is `rested` from its last report.
+func worthReporting(reported, free uint64, rested bool) bool {
+	switch {
+	case reported == 0:
+		return free >= roomyBytes
+	case free < fullBytes:
+		return true
+	}
+	larger, smaller := max(reported, free), min(reported, free)
+	return rested && larger-smaller > larger/8
+}
+
+// keepRecord corrects this node's own record: its address and cores, its free space, whether its store is dead and, by an appeal, its down mark.
+func (m *Member) keepRecord(ctx context.Context) error {
+	var reportedAt time.Time
+	// movedAt is the epoch at which this process put its address in the map.
+	var movedAt uint64
+	for {
+		changed := m.Maps.Changed()
+		if node := m.Maps.Map().Current(m.self); node != nil {
+			if movedAt != 0 && node.Epoch > movedAt && node.Address != m.Address {
+				return fmt.Errorf("node %s is also running at %s, from a copy of this directory", node.Name, node.Address)
+			}
+			if update := m.correction(node, time.Since(reportedAt) > 3*m.DownAfter); update != nil {
+				result, err := m.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_UpdateNode{UpdateNode: update}})
+				if err == nil {
+					reportedAt = time.Now()
+				}
+				if err == nil && update.Address != nil {
+					movedAt = result.Epoch
+				}
+			} else if node.Down {
+				m.doubt(&membershippb.Doubt{Node: node.Id, Incarnation: node.Incarnation, Down: true})
+			}
+		}
+		if !pause(ctx, m.round, changed) {
+			return nil
+		}
+	}
+}
+
+// correction returns nil if the record needs none.
+func (m *Member) correction(node *clusterpb.Node, rested bool) *clusterpb.UpdateNode {
+	update := &clusterpb.UpdateNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch}
+	if node.Address != m.Address {
+		update.Address = new(m.Address)
+	}
+	if m.Cores != 0 && node.Cores != m.Cores {
+		update.Cores = new(m.Cores)
+	}
+	if m.FreeBytes != nil {
+		if free := m.FreeBytes(); worthReporting(node.FreeBytes, free, rested) {
+			update.FreeBytes = new(ReportedBytes(free))
+		}
+	}
+	if m.StoreDead != nil && m.StoreDead() != node.StoreDead {
+		update.StoreDead = new(!node.StoreDead)
+	}
+	if update.Address == nil && update.Cores == nil && update.FreeBytes == nil && update.StoreDead == nil {
+		return nil
+	}
+	return update
+}
+
+// awaitReplacement fails once the map shows that another disk has taken this node's name.
+func (m *Member) awaitReplacement(ctx context.Context) error {
+	for {
+		changed := m.Maps.Changed()
+		if node := m.Maps.Map().Node(m.self.Node); node.GetRemoved() {
+			return fmt.Errorf("node %s "+Removed+"; to join again, start it with an empty directory in place of %s",
+				node.Name, m.Dir)
+		} else if node.GetIncarnation() > m.self.Incarnation && node.Address == m.Address {
+			// The other disk cannot be running, since this process has its port.
+			return RolledBack{fmt.Sprintf("node %s has had a newer disk than this one", node.Name)}
+		} else if node.GetIncarnation() > m.self.Incarnation {
+			return fmt.Errorf("node %s has been replaced by another disk, at %s, so this one cannot serve; "+
+				"keep %s as it is, since it may hold the only copy of some data. To use this machine, give it another directory and another name",
+				node.Name, node.Address, m.Dir)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Removed is part of the last words of a node that can never start again on its directory.
+const Removed = "has been removed from the cluster by `varve node rm`"

@@ -1,0 +1,150 @@
+package membership
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
+)
+
+// suspectRounds of silence are enough to wake the groups that a peer leads, since a false alarm costs little.
+const suspectRounds = 3
+
+// watched is what a node knows of one of its peers. Only an answer to a ping counts as hearing,
+// so a peer that can send but not receive is silent.
+type watched struct {
+	// silentRounds counts this node's own rounds, not the clock, so that a pause here is not blamed on the peer.
+	silentRounds int
+	everHeard    bool
+	// epoch is the newest that the peer is known to have.
+	epoch uint64
+}
+
+func (m *Member) tooLong(rounds int) bool { return time.Duration(rounds)*m.round > m.DownAfter }
+
+func (m *Member) watch(ctx context.Context) {
+	for round := 0; ctx.Err() == nil; round++ {
+		for _, peer := range m.peers() {
+			m.watchPeer(peer)
+		}
+		// Calling on the absent tells one that is back of its mark, and one that was wiped that its cluster lives.
+		if absent := m.currentGraph().absent(m.self.Node); len(absent) > 0 {
+			m.ping(cluster.Peer(absent[round%len(absent)]), m.round, func(bool) {})
+		}
+		m.mu.Lock()
+		m.lonelyRounds++
+		m.mu.Unlock()
+		pause(ctx, m.round, nil)
+	}
+}
+
+// peers brings the set of watched nodes up to date with the map, and returns it.
+func (m *Member) peers() []transport.Peer {
+	var peers []transport.Peer
+	for _, node := range m.currentGraph().peers(m.self.Node) {
+		peers = append(peers, cluster.Peer(node))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for peer := range m.watched {
+		if !slices.Contains(peers, peer) {
+			delete(m.watched, peer)
+		}
+	}
+	for _, peer := range peers {
+		if m.watched[peer] == nil {
+			m.watched[peer] = &watched{}
+		}
+	}
+	return peers
+}
+
+func (m *Member) watchPeer(peer transport.Peer) {
+	silentRounds := 0
+	m.mu.Lock()
+	if w := m.watched[peer]; w != nil {
+		w.silentRounds++
+		silentRounds = w.silentRounds
+	}
+	m.mu.Unlock()
+	m.ping(peer, m.DownAfter, func(bool) {})
+	if silentRounds == suspectRounds && m.Host != nil {
+		m.Host.Suspect(peer.Node)
+	}
+	if m.tooLong(silentRounds) {
+		m.doubt(&membershippb.Doubt{Node: peer.Node, Incarnation: peer.Incarnation, Down: false})
+	}
+}
+
+// doubt goes to every replica of the root, since only they know which of them leads.
+func (m *Member) doubt(doubt *membershippb.Doubt) {
+	for _, replica := range m.Maps.Map().Leaders(cluster.RootGroup) {
+		m.Net.Send(consensus.ReplicaID(replica).Peer(), transport.Control, kindDoubt, doubt)
+	}
+}
+
+func (m *Member) ping(peer transport.Peer, timeout time.Duration, done func(answered bool)) {
+	ping := &membershippb.Ping{Epoch: m.Maps.Map().Epoch()}
+	m.Net.Go(peer, transport.Control, kindPing, ping, timeout, func(response []byte, err error) {
+		answer := &membershippb.Ping{}
+		if err != nil || answer.UnmarshalVT(response) != nil {
+			done(false)
+			return
+		}
+		m.mu.Lock()
+		m.lonelyRounds = 0
+		if w := m.watched[peer]; w != nil {
+			w.silentRounds, w.everHeard = 0, true
+		}
+		m.mu.Unlock()
+		m.learn(peer, answer)
+		done(true)
+	})
+}
+
+// handleInquiry pings the node once more before it answers, since a watcher that was itself cut off
+// until a moment ago remembers silence from everyone.
+func (m *Member) handleInquiry(_ transport.Peer, request []byte, reply transport.Reply) {
+	if reply == nil {
+		return
+	}
+	doubt := &membershippb.Doubt{}
+	if err := doubt.UnmarshalVT(request); err != nil {
+		reply(nil, errs.New(errs.Invalid, "unreadable inquiry: %v", err))
+		return
+	}
+	peer := transport.Peer{Node: doubt.Node, Incarnation: doubt.Incarnation}
+	m.ping(peer, m.round, func(answered bool) {
+		reply(&membershippb.Testimony{Hearing: m.hearing(peer, answered)}, nil)
+	})
+}
+
+func (m *Member) hearing(peer transport.Peer, answered bool) membershippb.Hearing {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch w := m.watched[peer]; {
+	case answered:
+		return membershippb.Hearing_HEARING_NOW
+	case w != nil && m.tooLong(w.silentRounds):
+		return membershippb.Hearing_HEARING_SILENT
+	case w != nil && w.everHeard:
+		return membershippb.Hearing_HEARING_LATELY
+	}
+	return membershippb.Hearing_HEARING_UNSURE
+}
+
+// suspectLost wakes the groups that are led by nodes which the map has newly marked down or replaced.
+func (m *Member) suspectLost(nodes []*clusterpb.Node, before *cluster.Map) {
+	for _, node := range nodes {
+		old := before.Node(node.Id)
+		if (node.Down && !old.GetDown()) || (old != nil && old.Incarnation != node.Incarnation) {
+			m.Host.Suspect(node.Id)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package membership
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+// absences holds when this process first saw each node down, by its own monotonic clock.
+type absences map[absence]time.Time
+
+// absence names one spell of being down. A node that came back and went again between two looks has a new fate epoch.
+type absence struct {
+	node      uint32
+	fateEpoch uint64
+}
+
+// observe returns the absences that go on, and the nodes that have been down for `limit` and are not yet written off.
+func (before absences) observe(nodes []*clusterpb.Node, now time.Time, limit time.Duration) (after absences, due []*clusterpb.Node) {
+	after = absences{}
+	for _, node := range nodes {
+		if !node.Down || node.WrittenOff || node.Removed {
+			continue
+		}
+		key := absence{node.Id, cluster.FateEpoch(node)}
+		since, known := before[key]
+		if !known {
+			since = now
+		}
+		if after[key] = since; now.Sub(since) >= limit {
+			due = append(due, node)
+		}
+	}
+	return after, due
+}
+
+// writeOff has the root's leader write off the nodes that stay down. Every meta node keeps the time, so that an
+// election does not start it again.
+func (m *Member) writeOff(ctx context.Context) {
+	var away absences
+	for ctx.Err() == nil {
+		changed := m.Maps.Changed()
+		var due []*clusterpb.Node
+		away, due = away.observe(m.Maps.Map().Nodes(), time.Now(), m.RepairAfter)
+		if _, leads := m.rootStatus(); leads {
+			m.proposeWriteOffs(due)
+		}
+		pause(ctx, m.round, changed)
+	}
+}
+
+func (m *Member) proposeWriteOffs(due []*clusterpb.Node) {
+	for _, node := range due {
+		err := m.proposeRoot(&clusterpb.Command{Op: &clusterpb.Command_UpdateNode{UpdateNode: &clusterpb.UpdateNode{
+			Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, WrittenOff: new(true),
+		}}})
+		if err != nil {
+			m.Log.Debug("cannot write a node off yet", "name", node.Name, "error", err)
+			return
+		}
+		m.Log.Warn("wrote a node off, so its shards are rebuilt elsewhere", "name", node.Name, "repair_after", m.RepairAfter)
+	}
+}

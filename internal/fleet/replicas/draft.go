@@ -1,0 +1,197 @@
+package replicas
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+// host is a meta node during one pass of planning.
+type host struct {
+	*clusterpb.Node
+	away, steady bool
+	// open says that it may be given replicas.
+	open bool
+	// homes counts those that it belongs to, and leads those in which it comes first.
+	homes, leads int
+	// arriving and departing count the moves under way.
+	arriving, departing int
+}
+
+// draft is the meta nodes and their homes during one pass of planning.
+type draft struct {
+	hosts map[uint32]*host
+	// open holds the open hosts, in the order of their IDs.
+	open []*host
+	// staying counts the hosts that are not draining, be they up or down.
+	staying int
+	homes   []*home
+}
+
+func newDraft(m *cluster.Map, f facts) *draft {
+	h := &draft{hosts: map[uint32]*host{}}
+	for _, node := range m.Nodes() {
+		if !node.Meta {
+			continue
+		}
+		on := &host{Node: node, away: node.Down && f.away[node.Id], steady: f.steady[node.Id], open: !node.Down && !node.Draining && !f.shunned[node.Id]}
+		if h.hosts[node.Id] = on; on.open {
+			h.open = append(h.open, on)
+		}
+		if !node.Draining {
+			h.staying++
+		}
+	}
+	for _, record := range m.Homes() {
+		h.homes = append(h.homes, h.newHome(record))
+	}
+	for id, replicaSet := range m.ReplicaSets {
+		h.count(replicaSet, f.slowEpoch)
+		if at := h.home(replicaSet.Home); at != nil {
+			at.add(f.loads[id], 1)
+		}
+	}
+	return h
+}
+
+// hostOf returns nil if the replica's incarnation is gone.
+func (h *draft) hostOf(replica uint64) *host {
+	peer := consensus.ReplicaID(replica).Peer()
+	if on := h.hosts[peer.Node]; on != nil && on.Incarnation == peer.Incarnation {
+		return on
+	}
+	return nil
+}
+
+func (h *draft) count(replicaSet *clusterpb.ReplicaSet, slowEpoch uint64) {
+	for _, replica := range replicaSet.Replicas {
+		on := h.hostOf(replica.Id)
+		if on == nil || replica.Lost || replica.Stage == cluster.Leaving {
+			continue
+		}
+		// A move that is large, or whose group is stuck, must not hold up all the others for ever.
+		if replica.ListedEpoch <= slowEpoch {
+			continue
+		}
+		if replica.Stage != cluster.Voter {
+			on.arriving++
+		}
+		if from := h.hostOf(replica.Replaces); from != nil {
+			from.departing++
+		}
+	}
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// crowding is how many of a group's other voters share a host's machine and zone, as one number in which a machine
+// outweighs any zone. A move that lowers it lowers its sum over the group, so such moves come to an end.
+func crowding(on *host, voters []member, except *host) (sum int) {
+	for _, voter := range voters {
+		if voter.host == nil || voter.host == except {
+			continue
+		}
+		if on.Machine != "" && voter.host.Machine == on.Machine {
+			sum += sharedMachine
+		}
+		if voter.host.Zone == on.Zone {
+			sum++
+		}
+	}
+	return sum
+}
+
+const sharedMachine = 100
+
+// best returns the open host that suits a group most once `from` has left it, or nil. A node of its home comes first.
+func (h *draft) best(g *group, from *host) (best *host, least int) {
+	for _, on := range g.home.hosts() {
+		if crowd := crowding(on, g.voters, from); on.open && !g.sitsOn(on) && (best == nil || crowd < least) {
+			best, least = on, crowd
+		}
+	}
+	if best != nil && least == 0 {
+		return best, 0
+	}
+	for _, on := range h.open {
+		crowd := crowding(on, g.voters, from)
+		if (best == nil || crowd < least || crowd == least && cluster.CompareFor(g.home.wanted(), on.Id, best.Id) < 0) && !g.sitsOn(on) {
+			best, least = on, crowd
+		}
+	}
+	return best, least
+}
+
+// member is a replica with its host, which is nil if the incarnation is gone.
+type member struct {
+	*clusterpb.Replica
+	host *host
+}
+
+func (m member) lost() bool { return m.host == nil || m.Lost }
+func (m member) live() bool { return !m.lost() && !m.host.Down }
+
+// unwanted reports whether the replica should be replaced, though it is not lost.
+func (m member) unwanted() bool { return !m.lost() && (m.host.away || m.host.Draining) }
+
+// group is a replica set, sorted by stage.
+type group struct {
+	*clusterpb.ReplicaSet
+	id       uint64
+	home     *home // nil for the root, and until it is given one
+	voters   []member
+	leaving  []member
+	newcomer member // a learner or an admitted replica, if its Replica is set
+}
+
+func (h *draft) group(id uint64, replicaSet *clusterpb.ReplicaSet) *group {
+	g := &group{ReplicaSet: replicaSet, id: id, home: h.home(replicaSet.Home), voters: make([]member, 0, len(replicaSet.Replicas))}
+	for _, replica := range replicaSet.Replicas {
+		switch replica.Stage {
+		case cluster.Voter:
+			g.voters = append(g.voters, member{replica, h.hostOf(replica.Id)})
+		case cluster.Learner, cluster.Admitted:
+			g.newcomer = member{replica, h.hostOf(replica.Id)}
+		case cluster.Leaving:
+			g.leaving = append(g.leaving, member{replica, h.hostOf(replica.Id)})
+		}
+	}
+	return g
+}
+
+func (g *group) sitsOn(on *host) bool {
+	return slices.ContainsFunc(g.Replicas, func(replica *clusterpb.Replica) bool {
+		return consensus.ReplicaID(replica.Id).Peer() == cluster.Peer(on.Node)
+	})
+}
+
+// margin is by how many the voters that pass a test exceed the least majority. It is negative if they are too few.
+func (g *group) margin(test func(member) bool) int {
+	count := 0
+	for _, voter := range g.voters {
+		if test(voter) {
+			count++
+		}
+	}
+	return count - len(g.voters)/2 - 1
+}
+
+// works reports whether the group has a live majority, be it only with replicas that it has yet to remove. One that
+// was dismissed as lost may run again, just when another voter turns out to be dead.
+func (g *group) works() bool {
+	return g.margin(member.live) >= 0 || (&group{voters: slices.Concat(g.voters, g.leaving)}).margin(member.live) >= 0
+}
+
+func (g *group) change(act clusterpb.Act, replica uint64) *clusterpb.ReplicaChange {
+	return &clusterpb.ReplicaChange{Group: g.id, SeenEpoch: g.Epoch, Replica: replica, Act: act}
+}

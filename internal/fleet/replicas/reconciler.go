@@ -1,0 +1,221 @@
+package replicas
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+const (
+	maxStepsAtOnce = 64
+	// maxHandOversAtOnce bounds those that only gather a home's leaders. Each holds its group up for a round trip or two.
+	maxHandOversAtOnce = 2
+	// firstLook is how soon after any news the reconciler looks again whether a newcomer has caught up.
+	firstLook = 10 * time.Millisecond
+	// maxHoldLooks bounds the wait, which doubles, before a step that led to nothing is tried again.
+	maxHoldLooks = 8
+	// maxHandOverDowns does so for a hand-over to the preferred leader, which may be unwell for long, and whose group would else be woken for nothing.
+	maxHandOverDowns = 32
+)
+
+// reconciler looks after this node's replicas: it reports those that are lost, and takes the steps of the groups that it leads.
+type reconciler struct {
+	*Manager
+	charges  map[uint64]*charge
+	followed uint64
+	// steps are under way, and handingOver of them are hand-overs to a preferred leader. Each ends with a word on `ended`.
+	steps, handingOver int
+	ended              chan *charge
+}
+
+// charge is one of this node's replicas.
+type charge struct {
+	group uint64
+	id    consensus.ReplicaID
+	// doing is the step that is under way, if busy, and else the last one, taken on the replica set of doingEpoch.
+	doing             step
+	doingEpoch        uint64
+	busy, handingOver bool
+	again, handOver   hold
+
+	term uint64 // in which it was last seen to lead
+	// The newcomer that it waits for, and when that last took something in.
+	awaited consensus.ReplicaID
+	fed     uint64
+	fedAt   time.Time
+}
+
+// hold is a wait that doubles.
+type hold struct {
+	length time.Duration
+	until  time.Time
+}
+
+func (h *hold) extend(least, most time.Duration) {
+	h.length = min(max(2*h.length, least), most)
+	h.until = time.Now().Add(h.length)
+}
+
+func (h *hold) over() bool { return !time.Now().Before(h.until) }
+
+func newReconciler(s *Manager) *reconciler {
+	return &reconciler{Manager: s, charges: map[uint64]*charge{}, ended: make(chan *charge, maxStepsAtOnce)}
+}
+
+func (u *reconciler) run(ctx context.Context) {
+	patience := firstLook
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	for {
+		changed := u.Maps.Changed()
+		m := u.Maps.Map()
+		u.follow(m)
+		if !u.look(ctx, m) {
+			patience = u.lookEvery()
+		}
+		timer.Reset(patience)
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			patience = min(patience*5/4, u.lookEvery())
+		case <-changed:
+			patience = firstLook
+		case c := <-u.ended:
+			if u.steps--; c.handingOver {
+				u.handingOver--
+			}
+			c.busy, c.handingOver, patience = false, false, firstLook
+		}
+	}
+}
+
+// follow keeps the charges up with the map.
+func (u *reconciler) follow(m *cluster.Map) {
+	if m.Epoch() == u.followed {
+		return
+	}
+	u.adopt(cluster.RootGroup, m.ReplicaSet(cluster.RootGroup))
+	for _, ns := range m.Since(u.followed).Namespaces {
+		u.adopt(ns.Id, ns.ReplicaSet)
+	}
+	u.followed = m.Epoch()
+}
+
+func (u *reconciler) adopt(group uint64, replicaSet *clusterpb.ReplicaSet) {
+	for _, replica := range replicaSet.GetReplicas() {
+		if id := consensus.ReplicaID(replica.Id); id.Peer() == u.self {
+			if c := u.charges[group]; c == nil || c.id != id {
+				u.charges[group] = &charge{group: group, id: id}
+			}
+			return
+		}
+	}
+	delete(u.charges, group)
+}
+
+// look reports whether a group with a replica here is changing its members, so that more may soon be due.
+func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
+	var calm []*charge
+	led, moving := 0, 0
+	for _, c := range u.charges {
+		replicaSet := m.ReplicaSet(c.group)
+		replica := cluster.ReplicaOf(replicaSet, c.id)
+		if replica == nil { // A peer's delta has changed the replica set without raising its epoch.
+			u.adopt(c.group, replicaSet)
+			continue
+		}
+		status, leads := u.leading(c.group)
+		leads = leads && status.Self == c.id
+		changing = changing || inMotion(replicaSet)
+		next := u.checkReplica(replica, c, status)
+		if leads && next.action == rest {
+			next = u.checkProgress(c, status, nextStep(m, c.group, status))
+		}
+		if leads && c.group != cluster.RootGroup && !c.handingOver {
+			led++
+		}
+		if leads && inMotion(replicaSet) {
+			moving++
+		} else if leads && next.action == rest {
+			calm = append(calm, c)
+		}
+		u.begin(ctx, m, c, next)
+	}
+	u.leads.Store(int64(led))
+	u.moving.Store(int64(moving))
+	u.shed(ctx, m, calm)
+	return changing
+}
+
+// checkReplica returns the report that is due if the map is wrong about whether the replica is lost.
+func (u *reconciler) checkReplica(replica *clusterpb.Replica, c *charge, status consensus.Status) step {
+	runs := status.Self == c.id && status.Stopped == nil
+	// Only a founder and a learner may be yet to be made.
+	made := c.id.Generation() > cluster.FirstGeneration && replica.Stage != cluster.Learner
+	switch {
+	case runs && replica.Lost && (replica.Stage == cluster.Voter || replica.Stage == cluster.Leaving):
+		return step{report, c.id, clusterpb.Act_ACT_FIND}
+	case replica.Stage == cluster.Leaving:
+	case !runs && !replica.Lost && u.Host.Lost(c.group, c.id, made):
+		return step{report, c.id, clusterpb.Act_ACT_LOSE}
+	}
+	return step{action: rest}
+}
+
+// checkProgress gives up a newcomer that has long taken nothing in. One that is merely large is waited for.
+func (u *reconciler) checkProgress(c *charge, status consensus.Status, next step) step {
+	if c.term != status.Term {
+		c.term, c.awaited, c.handOver = status.Term, 0, hold{until: time.Now().Add(u.DownAfter)}
+	}
+	switch {
+	case next.action != await:
+		c.awaited = 0
+	case c.awaited != next.replica || c.fed != status.Fed:
+		c.awaited, c.fed, c.fedAt = next.replica, status.Fed, time.Now()
+	case time.Since(c.fedAt) > stallDowns*u.DownAfter:
+		return step{report, next.replica, clusterpb.Act_ACT_LOSE}
+	}
+	return next
+}
+
+// shed hands over the groups that another node of their home should lead.
+func (u *reconciler) shed(ctx context.Context, m *cluster.Map, calm []*charge) {
+	for _, c := range calm {
+		if u.handingOver == maxHandOversAtOnce {
+			return
+		}
+		to := m.PreferredLeader(c.group)
+		if to != 0 && to != c.id && c.handOver.over() && u.clocks.steady(to.Peer().Node) && u.begin(ctx, m, c, step{action: handOver, replica: to}) {
+			c.handOver.extend(u.DownAfter, maxHandOverDowns*u.DownAfter)
+			c.handingOver = true
+			u.handingOver++
+		}
+	}
+}
+
+// begin reports whether it has started the step.
+func (u *reconciler) begin(ctx context.Context, m *cluster.Map, c *charge, next step) bool {
+	if next.action == rest || next.action == await || c.busy || u.steps == maxStepsAtOnce {
+		return false
+	}
+	if epoch := m.ReplicaSet(c.group).Epoch; next != c.doing || epoch != c.doingEpoch {
+		c.doing, c.doingEpoch, c.again = next, epoch, hold{}
+	}
+	if !c.again.over() {
+		return false
+	}
+	c.again.extend(u.lookEvery(), maxHoldLooks*u.lookEvery())
+	c.busy = true
+	u.steps++
+	u.running.Go(func() {
+		if err := u.take(ctx, m, c.group, next); err != nil {
+			u.Log.Debug("cannot change a group yet", "group", groupName(m, c.group), "action", next.action, "replica", next.replica, "error", err)
+		}
+		u.ended <- c
+	})
+	return true
+}

@@ -1,0 +1,116 @@
+package rollback
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
+)
+
+// MayHaveHad is that of consensus.Directory.
+func (w *Witness) MayHaveHad(group uint64, id consensus.ReplicaID) bool {
+	listedAt := w.Maps.Map().ListedAt(group, id)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.Newborn && (w.freshEpoch == 0 || listedAt <= w.freshEpoch)
+}
+
+// Voters is that of consensus.Directory.
+func (w *Witness) Voters(group uint64) []consensus.ReplicaID {
+	return convert(w.Maps.Map().Leaders(group), func(id uint64) consensus.ReplicaID { return consensus.ReplicaID(id) })
+}
+
+// Left is that of consensus.Directory.
+func (w *Witness) Left(group uint64, id consensus.ReplicaID) bool {
+	return w.Maps.Map().Left(group, id)
+}
+
+// LostDisk is that of consensus.Directory. The map shows it once the root has admitted the node's next disk. The root
+// cannot admit one while it waits itself, so for its own voters it is enough that another disk has the address.
+func (w *Witness) LostDisk(group uint64, id consensus.ReplicaID) bool {
+	m := w.Maps.Map()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return replaced(m, id.Peer()) || group == cluster.RootGroup && w.vacated[id.Peer()]
+}
+
+// Checked is that of consensus.Directory. An old disk beside a lost one is more than a group of three can bear, so
+// the watchers get the chance to turn that into a wait.
+func (w *Witness) Checked() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.ledger.Behind == "" && (w.cleared || time.Since(w.started) > stragglerTime)
+}
+
+// replaced reports whether an incarnation has a successor, or has been removed.
+func replaced(m *cluster.Map, peer transport.Peer) bool {
+	return m.Node(peer.Node).GetIncarnation() > peer.Incarnation
+}
+
+// reachRoot reads the root afresh, however long that takes.
+func (w *Witness) reachRoot(ctx context.Context) {
+	for ; !w.Newborn && ctx.Err() == nil; pause(ctx, lookEvery) {
+		if _, err := w.Meta.Refresh(ctx); err == nil {
+			w.mu.Lock()
+			w.freshEpoch = w.Maps.Map().Epoch()
+			w.mu.Unlock()
+			return
+		}
+	}
+}
+
+// findVacated looks for disks that ask to join, be they empty or rolled back, where the root's replica here waits for a voter.
+func (w *Witness) findVacated(ctx context.Context) {
+	greeter := membership.NewGreeter(w.Dial)
+	for pause(ctx, 2*lookEvery) {
+		m, awaited := w.Maps.Map(), w.awaitedByRoot()
+		addresses := convert(awaited, func(peer transport.Peer) string {
+			address, _ := w.Addresses.Lookup(peer.Node)
+			return address
+		})
+		vacated := map[transport.Peer]bool{}
+		for i, standing := range greeter.GreetAll(ctx, addresses, &membershippb.Greeting{}) {
+			node := m.Current(awaited[i])
+			if node != nil && standing != nil && standing.ClusterId == "" && standing.Name == node.Name && standing.DiskId != node.DiskId {
+				vacated[awaited[i]] = true
+			}
+		}
+		w.mu.Lock()
+		w.vacated = vacated
+		w.mu.Unlock()
+	}
+}
+
+// awaitedByRoot includes those found vacated before, whose own disks may have come back since.
+func (w *Witness) awaitedByRoot() (peers []transport.Peer) {
+	if host := w.hostIfAny(); host != nil {
+		peers = waitsOf(host, cluster.RootGroup)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for peer := range w.vacated {
+		if !slices.Contains(peers, peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+func (w *Witness) hostIfAny() *consensus.Host {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.host
+}
+
+// waitsOf returns those for whom a group's replica waits.
+func waitsOf(host *consensus.Host, group uint64) []transport.Peer {
+	if status, _ := host.Status(group); status.Stopped == nil {
+		return convert(status.WaitingFor, consensus.ReplicaID.Peer)
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/witnesspb"
+)
+
+const (
+	kindVisit  = transport.KindWitness + iota // Visit, answered by a Memory
+	kindGiveUp                                // Peer, answered by nothing
+	kindWaits                                 // nothing, answered by Waits
+)
+
+// answerTime is how long a node that is silent may hold up an operator.
+const answerTime = time.Second
+
+// callTries outlast the first two back-offs of a link, and cost little if the peer is dead.
+const callTries = 5
+
+// GiveUp takes the operator's word that an incarnation is gone for good straight to the root's replicas, since the
+// root may be the very group that waits for it. They keep it only for that wait, so call it before each attempt to
+// have the root record it.
+func GiveUp(ctx context.Context, net *transport.Net, m *cluster.Map, gone transport.Peer) {
+	peers := convert(m.Leaders(cluster.RootGroup), func(id uint64) transport.Peer { return consensus.ReplicaID(id).Peer() })
+	callAll(ctx, net, slices.DeleteFunc(peers, func(peer transport.Peer) bool { return peer == gone }), kindGiveUp, toWire(gone))
+}
+
+func (w *Witness) handleGiveUp(_ transport.Peer, request []byte, reply transport.Reply) {
+	if reply == nil {
+		return
+	}
+	gone := &pb.Peer{}
+	if err := gone.UnmarshalVT(request); err != nil {
+		reply(nil, errs.New(errs.Invalid, "unreadable peer: %v", err))
+		return
+	}
+	if host := w.hostIfAny(); host != nil {
+		w.Log.Warn("an operator says that a node is gone for good", "peer", fromWire(gone))
+		host.GiveUp(cluster.RootGroup, fromWire(gone))
+	}
+	reply(nil, nil)
+}
+
+// Wait is a replica that rule 8 keeps from voting.
+type Wait struct {
+	// Node is the one that waits.
+	Node  uint32
+	Group uint64
+	// For are those whose return, or removal, would end the wait.
+	For []transport.Peer
+}
+
+func (w *Witness) handleWaits(_ transport.Peer, _ []byte, reply transport.Reply) {
+	if reply == nil {
+		return
+	}
+	waits := &pb.Waits{}
+	if host := w.hostIfAny(); host != nil && !host.Settled() {
+		for _, group := range host.Groups() {
+			if missing := waitsOf(host, group); len(missing) > 0 {
+				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, Missing: convert(missing, toWire)})
+			}
+		}
+	}
+	reply(waits, nil)
+}
+
+// AskWaits asks nodes what they wait for, and needs no group to work. It takes at most a second, leaves out
+// those that do not answer, and sorts by group and node.
+func AskWaits(ctx context.Context, net *transport.Net, nodes []*clusterpb.Node) []Wait {
+	var peers []transport.Peer
+	for _, node := range nodes {
+		peers = append(peers, cluster.Peer(node))
+	}
+	var waits []Wait
+	for peer, response := range callAll(ctx, net, peers, kindWaits, nil) {
+		answer := &pb.Waits{}
+		if answer.UnmarshalVT(response) != nil {
+			continue
+		}
+		for _, wait := range answer.Waits {
+			waits = append(waits, Wait{Node: peer.Node, Group: wait.Group, For: convert(wait.Missing, fromWire)})
+		}
+	}
+	slices.SortFunc(waits, func(a, b Wait) int { return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Node, b.Node)) })
+	return waits
+}
+
+// callAll returns the responses that come within answerTime.
+func callAll(ctx context.Context, net *transport.Net, peers []transport.Peer, kind transport.Kind, request transport.Message) map[transport.Peer][]byte {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	responses := map[transport.Peer][]byte{}
+	for _, peer := range peers {
+		calls.Go(func() {
+			// The first call to a node that has just restarted may go down its old link.
+			response, err := net.Call(ctx, peer, transport.Control, kind, request)
+			for try := 1; err != nil && try < callTries && pause(ctx, lookEvery/4); try++ {
+				response, err = net.Call(ctx, peer, transport.Control, kind, request)
+			}
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				responses[peer] = response
+			}
+		})
+	}
+	calls.Wait()
+	return responses
+}
+
+func toWire(p transport.Peer) *pb.Peer { return &pb.Peer{Node: p.Node, Incarnation: p.Incarnation} }
+
+func fromWire(p *pb.Peer) transport.Peer {
+	return transport.Peer{Node: p.GetNode(), Incarnation: p.GetIncarnation()}
+}
+
+func convert[A, B any](from []A, one func(A) B) []B {
+	to := make([]B, len(from))
+	for i, a := range from {
+		to[i] = one(a)
+	}
+	return to
+}

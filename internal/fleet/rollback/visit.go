@@ -1,0 +1,166 @@
+package rollback
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	pb "github.com/tidewater-imaging/varve/proto/witnesspb"
+)
+
+const visitTimeout = 3 * time.Second
+
+// watcher is a node that keeps this one's counter.
+type watcher struct {
+	// current says that it is a watcher by the newest map.
+	current bool
+	// calling is set while a visit is under way, and failedAt when the last one brought no news.
+	calling  bool
+	failedAt time.Time
+	answered bool
+	// kept is the mark that it last showed.
+	kept *pb.Mark
+}
+
+// chooseWatchers goes by this map. Earlier ones stay until they have answered, since a late answer counts too.
+// It needs the lock.
+func (w *Witness) chooseWatchers(m *cluster.Map) {
+	if m.FatesEpoch() == w.graphEpoch {
+		return
+	}
+	w.graphEpoch = m.FatesEpoch()
+	for peer, known := range w.watchers {
+		if known.current = false; (known.answered || replaced(m, peer)) && w.cleared && !known.calling {
+			delete(w.watchers, peer)
+		}
+	}
+	for _, node := range membership.Watchers(m, w.self.Node) {
+		peer := cluster.Peer(node)
+		w.watchers[peer] = cmp.Or(w.watchers[peer], &watcher{})
+		w.watchers[peer].current = true
+	}
+}
+
+// heardEnough reports whether all watchers have answered, or half of them and the rest have had their time.
+// It needs the lock.
+func (w *Witness) heardEnough(m *cluster.Map) bool {
+	answered, silent := 0, 0
+	for peer, known := range w.watchers {
+		if known.current && known.answered {
+			answered++
+		} else if known.current && !w.vacated[peer] {
+			silent++
+		}
+	}
+	return m.Current(w.self) != nil && (silent == 0 || answered >= silent && time.Since(w.started) > stragglerTime)
+}
+
+// visitAll asks those that have not answered yet, and tells the watchers of a new mark. Nothing is told before
+// the disk is cleared, so a start from an old image leaves no mark that would count against the right one.
+func (w *Witness) visitAll() {
+	m, visits := w.Maps.Map(), map[transport.Peer]*pb.Visit{}
+	w.mu.Lock()
+	for peer, known := range w.watchers {
+		news := !known.answered || known.current && w.synced != nil && !sameMark(known.kept, w.synced)
+		needed := known.current || !replaced(m, peer) && !m.Node(peer.Node).GetDown()
+		if known.calling || !news || !needed || time.Since(known.failedAt) < lookEvery/2 {
+			continue
+		}
+		known.calling, visits[peer] = true, &pb.Visit{Checked: known.kept}
+		if known.current {
+			visits[peer].Mark = w.synced
+		}
+	}
+	w.mu.Unlock()
+	for peer, visit := range visits {
+		w.Net.Go(peer, transport.Control, kindVisit, visit, visitTimeout, func(response []byte, err error) {
+			memory := &pb.Memory{}
+			if err != nil || memory.UnmarshalVT(response) != nil {
+				memory = nil
+			}
+			w.hear(peer, visit, memory)
+		})
+	}
+}
+
+// hear takes in the answer to a visit, which is nil if none came.
+func (w *Witness) hear(peer transport.Peer, visit *pb.Visit, memory *pb.Memory) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	known := w.watchers[peer]
+	switch known.calling = false; {
+	// One that shows the same again is not asked again at once.
+	case memory == nil, known.answered && sameMark(memory.Mark, visit.Checked):
+		known.failedAt = time.Now()
+		return
+	case lacks(w.ledger, memory.Mark):
+		w.cleared = false
+		w.ledger.Behind = fmt.Sprintf("this disk is older than the node's last: node %d has seen its counter at %d, and the disk has not",
+			peer.Node, memory.Mark.Count)
+	default:
+		known.answered, known.kept = true, memory.Mark
+	}
+	w.nudge()
+}
+
+func (w *Witness) handleVisit(from transport.Peer, request []byte, reply transport.Reply) {
+	if reply == nil {
+		return
+	}
+	visit := &pb.Visit{}
+	if err := visit.UnmarshalVT(request); err != nil {
+		reply(nil, errs.New(errs.Invalid, "unreadable visit: %v", err))
+		return
+	}
+	reply(&pb.Memory{Mark: w.remember(from, visit)}, nil)
+}
+
+// remember returns the mark that is kept from now on.
+func (w *Witness) remember(from transport.Peer, visit *pb.Visit) *pb.Mark {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	entry := entryOf(w.ledger, from)
+	if entry != nil && supersedes(visit, entry.Mark) {
+		if entry.Mark.GetRun() != visit.Mark.Run {
+			w.urgent = true
+			w.nudge()
+		}
+		entry.Mark, w.dirty = visit.Mark, true
+	}
+	return entry.GetMark()
+}
+
+// AwaitFirstLook returns once the watchers have found nothing against the disk, or have had their time.
+func (w *Witness) AwaitFirstLook(ctx context.Context) {
+	looked := func() bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.cleared || time.Since(w.started) > answerTime
+	}
+	for !looked() && pause(ctx, lookEvery/10) {
+	}
+}
+
+// Witnessed returns the highest count of this run that half of the watchers have.
+func (w *Witness) Witnessed() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var counts []uint64
+	for _, known := range w.watchers {
+		if known.current && known.kept.GetRun() == w.run {
+			counts = append(counts, known.kept.Count)
+		} else if known.current {
+			counts = append(counts, 0)
+		}
+	}
+	if slices.Sort(counts); len(counts) == 0 {
+		return 0
+	}
+	return counts[len(counts)/2]
+}

@@ -1,0 +1,180 @@
+// Package rollback owns rule 8 for disks: a disk may be older than it looks, and only other nodes can tell.
+//
+//   - A node keeps a counter, and its watchers keep the newest value that it has synced (ledger.go, visit.go).
+//     A disk that is behind one of them is RolledBack, and becomes a new incarnation.
+//   - That is an alarm and no proof, since the counter lags by a second. So every start has the node's store checked
+//     (shards.go), and puts its replicas in recovery.
+//   - A replica in recovery waits for the other voters, but for those that are known to have lost their disks
+//     (directory.go, operator.go).
+//
+// It promises that a disk which has kept all that it synced is never found behind.
+package rollback
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
+	pb "github.com/tidewater-imaging/varve/proto/witnesspb"
+)
+
+const (
+	// saveEvery is the least time between two writes of the ledger, but for those of starts.
+	saveEvery = time.Second
+	lookEvery = 200 * time.Millisecond
+	// stragglerTime is how long a start waits for watchers that are silent.
+	stragglerTime = 3 * time.Second
+)
+
+// Config is what a Witness needs before the node's replicas open.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// Syncs counts the writes of the node's roles.
+	Syncs *Syncs
+	// Newborn says that this very process chose the disk's ID, so that the disk has no past to forget.
+	// HasRun says that a ledger has been written here.
+	Newborn, HasRun bool
+
+	Net       *transport.Net
+	Maps      *cluster.Cache
+	Addresses *membership.Addresses
+	Meta      *meta.Client
+	Dial      membership.Dial
+	Log       *slog.Logger
+}
+
+// Witness is a node's part in rule 8: it answers for its own disk, and remembers those of others.
+type Witness struct {
+	Config
+	self    transport.Peer
+	run     uint64
+	started time.Time
+	wake    chan struct{}
+
+	mu   sync.Mutex
+	host *consensus.Host
+	// ledger is what the next save writes, and `synced` the newest mark of this run that is on the disk.
+	ledger *pb.Ledger
+	synced *pb.Mark
+	// dirty says that the ledger has changed, and urgent that this should not wait for saveEvery.
+	dirty, urgent bool
+
+	watchers map[transport.Peer]*watcher
+	// graphEpoch is the FatesEpoch of the map by which the watchers were last chosen.
+	graphEpoch uint64
+	// cleared says that enough watchers have been asked, and that none has found the disk behind.
+	cleared bool
+	// freshEpoch is set once this run has reached the root. No replica that was listed later can have been forgotten.
+	freshEpoch uint64
+	// vacated are voters of the root at whose addresses other disks ask for their names.
+	vacated map[transport.Peer]bool
+}
+
+// Open reads the ledger, and answers other nodes from then on. It fails with a membership.RolledBack if the disk is
+// known to be behind.
+func Open(config Config) (*Witness, error) {
+	w := &Witness{
+		Config: config, self: config.Net.Self(), run: rand.Uint64(), started: time.Now(), wake: make(chan struct{}, 1),
+		watchers: map[transport.Peer]*watcher{}, cleared: config.Newborn,
+	}
+	if err := w.load(); err != nil {
+		return nil, err
+	}
+	if w.ledger.Behind != "" {
+		return nil, membership.RolledBack{Reason: w.ledger.Behind}
+	}
+	w.chooseWatchers(w.Maps.Map())
+	w.Net.Handle(kindVisit, w.handleVisit)
+	w.Net.Handle(kindGiveUp, w.handleGiveUp)
+	w.Net.Handle(kindWaits, w.handleWaits)
+	return w, nil
+}
+
+// Count returns the counter, as it is on the disk. It is 0 until this run has raised it.
+func (w *Witness) Count() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.synced.GetCount()
+}
+
+// Run works until ctx ends, and then returns nil; or it returns a membership.RolledBack. The host and the store may be nil.
+func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.Store) error {
+	w.mu.Lock()
+	w.host = host
+	w.mu.Unlock()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return w.keepLedger(ctx) })
+	group.Go(func() error { w.haveChecked(ctx, shards); return nil })
+	group.Go(func() error { w.reachRoot(ctx); return nil })
+	group.Go(func() error { w.findVacated(ctx); return nil })
+	return group.Wait()
+}
+
+// keepLedger draws the conclusions from what watchers have said, raises the counter, and passes it on.
+func (w *Witness) keepLedger(ctx context.Context) error {
+	var savedAt time.Time
+	var counted uint64
+	for ticker := time.Tick(lookEvery); ; {
+		if behind := w.conclude(); behind != "" {
+			_ = w.save(false) // If it fails, the next start hears the same from the same watcher.
+			return membership.RolledBack{Reason: behind}
+		}
+		syncs := w.Syncs.count.Load()
+		w.mu.Lock()
+		raise := w.cleared && (w.synced == nil || syncs != counted)
+		due := w.urgent || (raise || w.dirty) && time.Since(savedAt) >= saveEvery
+		w.mu.Unlock()
+		if due {
+			savedAt = time.Now()
+			if w.save(raise) == nil && raise {
+				counted = syncs
+			}
+		}
+		w.visitAll()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker:
+		case <-w.wake:
+		}
+	}
+}
+
+// conclude returns why the disk is behind, or "".
+func (w *Witness) conclude() string {
+	m := w.Maps.Map()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.chooseWatchers(m); !w.cleared && w.ledger.Behind == "" && w.heardEnough(m) {
+		w.cleared, w.urgent = true, true
+	}
+	return w.ledger.Behind
+}
+
+func (w *Witness) nudge() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+// pause reports whether ctx goes on after a while.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

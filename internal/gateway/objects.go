@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// This file holds what only the S3 door asks of a gateway.
+
+// Object is what S3 clients are told of the file, as far as the address's Detail asked.
+func (d *Download) Object() *pb.Object { return d.first.Object }
+
+// Blocks are all of the file's, if the address's Detail asked for them.
+func (d *Download) Blocks() []*blockpb.Block { return d.first.Blocks }
+
+// Again is the address of a range of the very file that was found.
+func (d *Download) Again(r Range) Address {
+	return Address{Namespace: d.ns.Name, Ref: d.again(r).Ref, Path: d.File.Path, Range: r, Etag: d.File.Etag, Detail: pb.Detail_DETAIL_OBJECT}
+}
+
+// ListObjects returns one page of objects, or of their versions.
+func (g *Gateway) ListObjects(ctx context.Context, name, ref string, list *pb.ListObjects) (*pb.Listing, error) {
+	answer, err := g.askByName(ctx, name, &pb.Query{Ref: ref, Op: &pb.Query_ListObjects{ListObjects: list}})
+	return answer.GetObjects(), err
+}
+
+// BeginUpload opens a multipart upload, and returns its ref. That is a transaction's: parts are published to it, and
+// AbortTransaction ends it.
+func (g *Gateway) BeginUpload(ctx context.Context, name string, upload *pb.Upload) (string, error) {
+	begin := &pb.Begin{LifeMs: uint64(g.transactionLife.Milliseconds()), Salt: rand.Uint64(), Upload: upload}
+	outcome, err := g.decide(ctx, name, &pb.Command{Op: &pb.Command_Begin{Begin: begin}})
+	return outcome.GetTransaction(), err
+}
+
+// ListParts describes an upload, with one page of its parts.
+func (g *Gateway) ListParts(ctx context.Context, name, upload string, list *pb.ListParts) (*pb.Listing, error) {
+	answer, err := g.askByName(ctx, name, &pb.Query{Ref: upload, Op: &pb.Query_ListParts{ListParts: list}})
+	return answer.GetObjects(), err
+}
+
+// ListUploads returns one page of the uploads that are to end in a transaction, or with "" in a commit.
+func (g *Gateway) ListUploads(ctx context.Context, name, transaction string, list *pb.ListUploads) (*pb.Listing, error) {
+	answer, err := g.askByName(ctx, name, &pb.Query{Ref: transaction, Op: &pb.Query_ListUploads{ListUploads: list}})
+	return answer.GetObjects(), err
+}

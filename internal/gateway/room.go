@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"math"
+
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/storage/leases"
+)
+
+// This file is how an upload gets its memory and its staging room, and how it loses them (docs/admission.md).
+
+const (
+	// smallRequestBytes is a small publish with its framing.
+	smallRequestBytes = maxMemberBytes + 16<<10
+	// uploadOverheadBytes is about what an upload costs beside its buffers.
+	uploadOverheadBytes = 1 << 10
+	// Fewer changes than this are not worth ending a publish for.
+	fewChangeBytes = 16 << 10
+)
+
+// takeMemory borrows the intake buffer. The upload's share also covers the copy that a batch will make of it.
+func (u *upload) takeMemory() (err error) {
+	bytes := int(min(int64(u.gatherBytes()+u.largeBytes()), u.leftBytes+1))
+	copied := min(bytes, maxMemberBytes)
+	weight := int64(bytes + block.CodedBytes(u.scheme(copied), copied) + uploadOverheadBytes)
+	if err := u.shares().Take(u.ctx, u.flow, weight, memoryPatience); err != nil {
+		return err
+	}
+	u.shareBytes = weight
+	u.intake, err = u.g.borrow(u.ctx, u.g.intake, bytes)
+	return err
+}
+
+func (u *upload) shares() *admission.Shares {
+	if u.small {
+		return u.g.smallUploads
+	}
+	return u.g.largeUploads
+}
+
+func (u *upload) dropIntake() {
+	u.g.intake.Put(u.intake)
+	u.shares().Give(u.flow, u.shareBytes)
+	u.intake, u.shareBytes = nil, 0
+}
+
+// takeBudget sets aside staging room for the whole upload, if its size is known.
+func (u *upload) takeBudget() error {
+	if u.mayShareLease() {
+		err := u.take(u.leftBytes)
+		u.sized = err == nil
+		return err
+	}
+	bytes := uint64(0)
+	if u.leftBytes != unbounded {
+		bytes = uint64(u.leftBytes)
+	}
+	own, err := u.g.leases.Open(u.ns, u.to.Transaction, bytes)
+	if err != nil {
+		return u.g.countStaging(err)
+	}
+	shared := u.lease
+	u.lease, u.own, u.sized = own, true, bytes > 0
+	shared.Release()
+	return nil
+}
+
+// mayShareLease reports whether the upload can do without a round of the log. The shared lease reaches into the room that is kept for
+// small publishes, so others may use it only while it lies outside of that. Small writes to transactions get half of that room.
+func (u *upload) mayShareLease() bool {
+	limit, free, bytes := u.lease.Settings.GetMaxStagedBytes(), u.lease.FreeBytes(), uint64(u.leftBytes)
+	kept := limit / namespace.KeptShare
+	switch {
+	case u.small && u.to.Transaction == "" || bytes == 0:
+		return true
+	case u.small:
+		return free >= kept/2+bytes
+	}
+	return bytes <= limit/namespace.SmallShare && free >= kept+bytes
+}
+
+func (u *upload) take(bytes int64) error {
+	return u.g.countStaging(u.lease.Take(u.ctx, uint64(bytes)))
+}
+
+// dropBudget gives back what was set aside for bytes that have not been written. Any that still come take their own.
+func (u *upload) dropBudget() {
+	switch {
+	case !u.sized:
+	case u.own:
+		u.lease.Shrink(uint64(u.writtenBytes))
+	default:
+		u.lease.Return(uint64(max(u.leftBytes, 0)))
+	}
+	u.sized = false
+}
+
+// nextLease returns another lease of the same kind, with nothing taken.
+func (u *upload) nextLease() (*leases.Lease, error) {
+	if u.own {
+		return u.g.leases.Open(u.ns, u.to.Transaction, 0)
+	}
+	return u.g.leases.Acquire(u.ctx, u.ns)
+}
+
+func (g *Gateway) countStaging(err error) error {
+	if errs.Is(err, errs.Overloaded) || errs.Is(err, errs.Full) {
+		g.refusals.staging.Add(1)
+	}
+	return err
+}
+
+// Stalled is for a door to call, and to call again, while it waits for a sender that has all but stopped. Nothing else may be
+// called meanwhile. The publish gives back the staging room that it has not used. If others want its memory, it is to be
+// dropped with the error that is returned.
+func (p *Publish) Stalled() error {
+	wanted := p.changeBytes > fewChangeBytes && p.g.changes.Wanted()
+	if u := p.upload; u != nil {
+		u.dropBudget()
+		wanted = wanted || u.shares().Wanted() || u.burst.buffer != nil && p.g.buffers.Wanted()
+	}
+	if !wanted {
+		return nil
+	}
+	p.g.refusals.stalled.Add(1)
+	return errs.New(errs.Overloaded, "the upload had stalled while others waited for the gateway's memory; nothing was applied")
+}
+
+// unbounded is what is left of an upload whose size is not known.
+const unbounded = math.MaxInt64 - 1

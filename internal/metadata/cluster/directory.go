@@ -1,0 +1,130 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+// maxNamespaces counts tombstones too.
+const maxNamespaces = 15_000
+
+func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateNamespace) *errs.Error {
+	if err := names.CheckNamespace(create.GetName()); err != nil {
+		return errs.From(err, errs.Invalid)
+	}
+	if create.Id <= RootGroup {
+		return errs.New(errs.Invalid, "%d cannot be the ID of a namespace", create.Id)
+	}
+	if known := m.state.NamespaceByID(create.Id); known != nil {
+		if known.Name != create.Name {
+			return errs.New(errs.Conflict, "the ID %x belongs to another namespace", create.Id)
+		}
+		return nil
+	}
+	if err := m.state.checkNameFree(create.Name); err != nil {
+		return err
+	}
+	if len(m.state.namespaces) >= maxNamespaces {
+		return errs.New(errs.Full, "the cluster has had %d namespaces, which is the most it can have", maxNamespaces)
+	}
+	home := m.state.chooseHome()
+	founders, err := m.state.chooseFounders(home, int(create.Replicas))
+	if err != nil {
+		return err
+	}
+	replicaSet := firstReplicaSet(founders, cmp.Or(create.Replicas, usualSize), m.state.epoch+1)
+	replicaSet.Home = home.GetId()
+	m.change(batch, &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{{
+		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
+	}}})
+	return nil
+}
+
+func (m *Map) checkNameFree(name string) *errs.Error {
+	if m.Namespace(name) != nil {
+		return errs.New(errs.Conflict, "namespace %s exists already", name)
+	}
+	for _, namespace := range m.namespaces {
+		if namespace.Tombstone.GetNameRetired() && namespace.Name == name {
+			return errs.New(errs.Conflict, "an earlier namespace named %s had snapshots that may be cited, so the name is retired", name)
+		}
+	}
+	return nil
+}
+
+func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.DeleteNamespace) *errs.Error {
+	known := m.state.NamespaceByID(deletion.GetId())
+	switch {
+	case known == nil:
+		return errs.New(errs.NotFound, "no namespace has the ID %x", deletion.GetId())
+	case deletion.Tombstone == nil:
+		return errs.New(errs.Invalid, "namespace %s cannot be deleted without its seal", known.Name)
+	case known.Tombstone != nil:
+		return nil
+	}
+	deleted := known.CloneVT()
+	deleted.Tombstone, deleted.ReplicaSet = deletion.Tombstone, nil
+	m.change(batch, &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{deleted}, Keys: m.state.withoutGrants(known.Name)})
+	return nil
+}
+
+// chooseFounders takes the home's nodes, its leader first. Any others come from the machines and zones that the group has least of.
+func (m *Map) chooseFounders(home *clusterpb.Home, asked int) ([]uint64, *errs.Error) {
+	candidates, members := m.candidates()
+	count := asked
+	switch {
+	case asked == 0 && members < 3:
+		count = 1
+	case asked == 0:
+		count = 3
+	case asked != 3 && asked != 5:
+		return nil, errs.New(errs.Invalid, "a namespace has 3 or 5 replicas, not %d", asked)
+	case members < asked:
+		return nil, errs.New(errs.Invalid, "%d replicas need as many meta nodes, and the cluster has %d", asked, members)
+	}
+	if len(candidates) < count {
+		return nil, errs.New(errs.Unavailable, "%d replicas need as many meta nodes, and only %d are up", count, len(candidates))
+	}
+	onMachine, inZone := map[string]int{}, map[string]int{}
+	founders := make([]uint64, 0, count)
+	for len(founders) < count {
+		best := slices.MinFunc(candidates, func(a, b *clusterpb.Node) int {
+			return cmp.Or(cmp.Compare(onMachine[a.Machine], onMachine[b.Machine]), cmp.Compare(inZone[a.Zone], inZone[b.Zone]), CompareFor(home, a.Id, b.Id))
+		})
+		candidates = slices.DeleteFunc(candidates, func(node *clusterpb.Node) bool { return node == best })
+		inZone[best.Zone]++
+		if best.Machine != "" {
+			onMachine[best.Machine]++
+		}
+		founders = append(founders, uint64(Replica(best, FirstGeneration)))
+	}
+	return founders, nil
+}
+
+// candidates returns the meta nodes that are up and are to stay, and how many are to stay, up or down.
+func (m *Map) candidates() (up []*clusterpb.Node, members int) {
+	for _, node := range m.nodes {
+		if !node.Meta || node.Draining {
+			continue
+		}
+		members++
+		if !node.Down {
+			up = append(up, node)
+		}
+	}
+	return up, members
+}
+
+// Lot puts nodes in an order that looks random, differs for each draw, and is the same wherever it is computed.
+// No two nodes get the same lot in one draw. The mixing steps are SplitMix64's.
+func Lot(draw uint64, node uint32) uint64 {
+	x := draw*0x9e3779b97f4a7c15 + uint64(node)
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

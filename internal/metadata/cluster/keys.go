@@ -1,0 +1,160 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// Anonymous is the access key of callers that have none. Its grants are what makes a namespace public.
+	Anonymous = ""
+
+	// maxKeysBytes counts revoked keys too. It keeps the whole map within one message.
+	maxKeysBytes = 384 << 10
+	// keyOverheadBytes is the most that a record's framing and its epoch add.
+	keyOverheadBytes = 16
+)
+
+func firstKeys(epoch uint64) []*clusterpb.Key {
+	return []*clusterpb.Key{
+		{AccessKey: Anonymous, Name: "anonymous", Epoch: epoch},
+		{AccessKey: trust.FirstAccessKey, Name: "admin", Admin: true, Epoch: epoch},
+	}
+}
+
+// Key returns a key, even a revoked one, or nil.
+func (m *Map) Key(accessKey string) *clusterpb.Key {
+	if i, found := findKey(m.keys, accessKey); found {
+		return m.keys[i]
+	}
+	return nil
+}
+
+// KeyNamed returns the key with that name that is not revoked, or nil.
+func (m *Map) KeyNamed(name string) *clusterpb.Key {
+	if i := slices.IndexFunc(m.keys, func(k *clusterpb.Key) bool { return k.Name == name && !k.Revoked }); i >= 0 {
+		return m.keys[i]
+	}
+	return nil
+}
+
+// Keys returns every key, revoked ones too.
+func (m *Map) Keys() []*clusterpb.Key { return m.keys }
+
+// Public reports whether anonymous callers may read a namespace.
+func (m *Map) Public(namespace string) bool {
+	return RightOf(m.Key(Anonymous), namespace) >= varvepb.Right_READ
+}
+
+// RightOf returns what a key, which may be nil, allows in a namespace.
+func RightOf(key *clusterpb.Key, namespace string) varvepb.Right {
+	if key.GetAdmin() {
+		return varvepb.Right_ADMIN
+	}
+	if i, found := findGrant(key.GetGrants(), namespace); found {
+		return key.Grants[i].Right
+	}
+	return varvepb.Right_NONE
+}
+
+// Granted returns a copy of a key in which each of the grants has replaced the right in its namespace.
+func Granted(key *clusterpb.Key, grants ...*varvepb.Grant) *clusterpb.Key {
+	key = key.CloneVT()
+	for _, grant := range grants {
+		i, found := findGrant(key.Grants, grant.Namespace)
+		if found {
+			key.Grants = slices.Delete(key.Grants, i, i+1)
+		}
+		if grant.Right != varvepb.Right_NONE {
+			key.Grants = slices.Insert(key.Grants, i, grant)
+		}
+	}
+	return key
+}
+
+func findKey(sorted []*clusterpb.Key, accessKey string) (int, bool) {
+	return slices.BinarySearchFunc(sorted, accessKey, func(k *clusterpb.Key, accessKey string) int { return cmp.Compare(k.AccessKey, accessKey) })
+}
+
+func findGrant(sorted []*varvepb.Grant, namespace string) (int, bool) {
+	return slices.BinarySearchFunc(sorted, namespace, func(g *varvepb.Grant, namespace string) int { return cmp.Compare(g.Namespace, namespace) })
+}
+
+func (m *Map) putKeys(changed []*clusterpb.Key) {
+	m.keys = slices.Clone(m.keys)
+	for _, key := range changed {
+		if i, found := findKey(m.keys, key.AccessKey); found {
+			m.keys[i] = key
+		} else {
+			m.keys = slices.Insert(m.keys, i, key)
+		}
+	}
+}
+
+// withoutGrants returns the keys that lose a right when a namespace is deleted: its name may next be another lab's.
+// The anonymous key is always among them, so that its epoch moves, and a late command cannot make that name public.
+func (m *Map) withoutGrants(namespace string) (changed []*clusterpb.Key) {
+	for _, key := range m.keys {
+		if _, found := findGrant(key.Grants, namespace); found || key.AccessKey == Anonymous {
+			changed = append(changed, Granted(key, &varvepb.Grant{Namespace: namespace}))
+		}
+	}
+	return changed
+}
+
+// putKey is a compare-and-swap, so that a command which comes late cannot give back a right that was taken since.
+func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key) *errs.Error {
+	if err := CheckKey(key); err != nil {
+		return errs.From(err, errs.Invalid)
+	}
+	old := m.state.Key(key.AccessKey)
+	switch holder := m.state.KeyNamed(key.Name); {
+	case old.GetEpoch() != key.Epoch || old.GetRevoked():
+		return errs.New(errs.Conflict, "key %s has been changed meanwhile", key.Name)
+	case holder != nil && holder != old:
+		return errs.New(errs.Conflict, "key %s exists already", key.Name)
+	case old.GetAdmin() && !key.Admin && !slices.ContainsFunc(m.state.keys, func(k *clusterpb.Key) bool { return k.Admin && k != old }):
+		return errs.New(errs.Conflict, "%s is the last admin key; create another first", key.Name)
+	case !key.Revoked && key.SizeVT() > old.SizeVT() && m.state.keysBytes()-old.SizeVT()+key.SizeVT()+keyOverheadBytes > maxKeysBytes:
+		return errs.New(errs.Full, "the cluster's keys, revoked ones included, have taken all %d bytes that they may", maxKeysBytes)
+	}
+	m.change(batch, &clusterpb.Delta{Keys: []*clusterpb.Key{key}})
+	return nil
+}
+
+func (m *Map) keysBytes() (sum int) {
+	for _, key := range m.keys {
+		sum += key.SizeVT() + keyOverheadBytes
+	}
+	return sum
+}
+
+// CheckKey reports why a record cannot be a key's.
+func CheckKey(key *clusterpb.Key) error {
+	if err := names.CheckKey(key.GetName()); err != nil {
+		return err
+	}
+	most := varvepb.Right_ADMIN
+	if key.AccessKey == Anonymous {
+		most = varvepb.Right_READ
+	}
+	if key.Revoked && (key.Admin || len(key.Grants) > 0) || key.AccessKey == Anonymous && (key.Admin || key.Revoked) {
+		return errs.New(errs.Invalid, "a revoked key has no rights, and anonymous callers are neither admins nor revoked")
+	}
+	for i, grant := range key.Grants {
+		if err := names.CheckNamespace(grant.GetNamespace()); err != nil {
+			return err
+		}
+		if grant.Right < varvepb.Right_READ || grant.Right > most || i > 0 && key.Grants[i-1].Namespace >= grant.Namespace {
+			return errs.New(errs.Invalid, "key %s cannot have the right %v in %s", key.Name, grant.Right, grant.Namespace)
+		}
+	}
+	return nil
+}

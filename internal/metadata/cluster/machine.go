@@ -1,0 +1,173 @@
+package cluster
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+// The first byte of a key says which table the row is in.
+const (
+	headTable      = 'h' // one Delta without records
+	nodeTable      = 'n' // node ID → Node
+	namespaceTable = 's' // namespace ID → Namespace
+	diskTable      = 'd' // disk ID → Disk
+	keyTable       = 'k' // access key → Key
+	homeTable      = 'o' // home ID → Home
+)
+
+func nodeKey(id uint32) []byte      { return binary.BigEndian.AppendUint32([]byte{nodeTable}, id) }
+func namespaceKey(id uint64) []byte { return binary.BigEndian.AppendUint64([]byte{namespaceTable}, id) }
+func diskKey(id string) []byte      { return append([]byte{diskTable}, id...) }
+
+// Machine is the root group's state machine. It keeps the whole map in memory as well as in its rows.
+type Machine struct {
+	state *Map
+	cache *Cache
+}
+
+// FirstNode returns the record that a node gets by founding a cluster.
+func FirstNode(founder *clusterpb.Node) *clusterpb.Node {
+	node := founder.CloneVT()
+	node.Id, node.Incarnation, node.Epoch = 1, 1, 1
+	return node
+}
+
+// Seed writes the first rows of a cluster whose only member, and only replica of the root, is FirstNode's.
+func Seed(batch *tables.Batch, clusterID string, first *clusterpb.Node) {
+	batch.Put(diskKey(first.DiskId), &clusterpb.Disk{Node: first.Id, Incarnation: first.Incarnation})
+	root := []uint64{uint64(Replica(first, FirstGeneration))}
+	write(batch, &clusterpb.Delta{
+		ClusterId: clusterID, Epoch: first.Epoch, Nodes: []*clusterpb.Node{first}, Keys: firstKeys(first.Epoch),
+		Root: root, RootReplicaSet: firstReplicaSet(root, rootSize, first.Epoch),
+	})
+}
+
+// Open reads the root's rows, and from then on tells the cache of all that is applied.
+func Open(rows *tables.Reader, cache *Cache) (*Machine, error) {
+	whole := &clusterpb.Delta{}
+	if !rows.Get([]byte{headTable}, whole) {
+		rows.Fail(errors.New("the head row is missing"))
+	}
+	whole.Nodes = readTable[clusterpb.Node](rows, nodeTable)
+	whole.Namespaces = readTable[clusterpb.Namespace](rows, namespaceTable)
+	whole.Keys = readTable[clusterpb.Key](rows, keyTable)
+	whole.Homes = readTable[clusterpb.Home](rows, homeTable)
+	if err := rows.Err(); err != nil {
+		return nil, fmt.Errorf("open the root group: %w", err)
+	}
+	if !cache.Merge(whole) {
+		return nil, fmt.Errorf("the root group here is of cluster %s, but the node is of %s", whole.ClusterId, cache.Map().ClusterID())
+	}
+	return &Machine{state: NewMap(whole), cache: cache}, nil
+}
+
+func readTable[R any, P interface {
+	*R
+	tables.Row
+}](rows *tables.Reader, table byte) []P {
+	var all []P
+	cursor := rows.ScanPrefix([]byte{table})
+	defer cursor.Close()
+	for ; cursor.Valid(); cursor.Next() {
+		row := P(new(R))
+		cursor.Read(row)
+		all = append(all, row)
+	}
+	return all
+}
+
+// Apply runs a marshalled clusterpb.Command and returns a *clusterpb.Result. A refusal changes nothing.
+func (m *Machine) Apply(batch *tables.Batch, _ uint64, encoded []byte) any {
+	result := &clusterpb.Result{}
+	command := &clusterpb.Command{}
+	if err := command.UnmarshalVT(encoded); err != nil {
+		result.Error = errs.New(errs.Invalid, "the root cannot read the command: %v", err)
+	}
+	if result.Error == nil {
+		result.Disk, result.Error = m.run(batch, command)
+	}
+	result.Epoch = m.state.epoch
+	return result
+}
+
+func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*clusterpb.Disk, *errs.Error) {
+	switch op := command.Op.(type) {
+	case *clusterpb.Command_Join:
+		return m.join(batch, op.Join)
+	case *clusterpb.Command_UpdateNode:
+		return nil, m.updateNode(batch, op.UpdateNode)
+	case *clusterpb.Command_RemoveNode:
+		return nil, m.removeNode(batch, op.RemoveNode)
+	case *clusterpb.Command_CreateNamespace:
+		return nil, m.createNamespace(batch, op.CreateNamespace)
+	case *clusterpb.Command_DeleteNamespace:
+		return nil, m.deleteNamespace(batch, op.DeleteNamespace)
+	case *clusterpb.Command_PutKey:
+		return nil, m.putKey(batch, op.PutKey)
+	case *clusterpb.Command_ChangeReplicas:
+		m.changeReplicas(batch, op.ChangeReplicas)
+		return nil, nil
+	}
+	return nil, errs.New(errs.Invalid, "the root does not know the command")
+}
+
+// Finish has nothing to write, since Apply writes as it goes.
+func (m *Machine) Finish(*tables.Batch) {}
+
+// Applied passes the changes on to the cache, which may have heard of them from a peer already.
+func (m *Machine) Applied() {
+	if known := m.cache.Map().epoch; known < m.state.epoch {
+		m.cache.Merge(m.state.Since(known))
+	}
+}
+
+// change moves to the next epoch, with the delta's records and, if it has one, its list of root replicas.
+func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
+	delta.ClusterId, delta.Epoch = m.state.clusterID, m.state.epoch+1
+	if len(delta.Root) == 0 {
+		delta.Root, delta.RootReplicaSet = m.state.root, m.state.rootReplicaSet
+	}
+	for _, node := range delta.Nodes {
+		old := m.state.Node(node.Id)
+		if node.Epoch, node.FateEpoch = delta.Epoch, delta.Epoch; old != nil && sameFate(old, node) {
+			node.FateEpoch = FateEpoch(old)
+		}
+	}
+	for _, namespace := range delta.Namespaces {
+		namespace.Epoch = delta.Epoch
+	}
+	for _, key := range delta.Keys {
+		key.Epoch = delta.Epoch
+	}
+	write(batch, delta)
+	m.state = m.state.with(delta)
+}
+
+// sameFate reports whether two records of a node differ in nothing that a namespace needs to know.
+func sameFate(a, b *clusterpb.Node) bool {
+	return a.Incarnation == b.Incarnation && a.Down == b.Down && a.WrittenOff == b.WrittenOff && a.Draining == b.Draining &&
+		a.Crashes == b.Crashes && a.StoreDead == b.StoreDead && a.Cell == b.Cell
+}
+
+func write(batch *tables.Batch, delta *clusterpb.Delta) {
+	batch.Put([]byte{headTable}, &clusterpb.Delta{
+		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet,
+	})
+	for _, node := range delta.Nodes {
+		batch.Put(nodeKey(node.Id), node)
+	}
+	for _, namespace := range delta.Namespaces {
+		batch.Put(namespaceKey(namespace.Id), namespace)
+	}
+	for _, home := range delta.Homes {
+		batch.Put(binary.BigEndian.AppendUint32([]byte{homeTable}, home.Id), home)
+	}
+	for _, key := range delta.Keys {
+		batch.Put(append([]byte{keyTable}, key.AccessKey...), key)
+	}
+}

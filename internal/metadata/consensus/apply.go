@@ -1,0 +1,177 @@
+package consensus
+
+import (
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// appliedKey names the row that commits with every batch.
+const appliedKey = "\x00applied"
+
+// appliers is the queue of a pool of goroutines that take turns at the replicas with committed entries.
+// Raft hands out only entries that this node has synced, so the tables are never ahead of the log.
+type appliers struct {
+	mu     sync.Mutex
+	ready  sync.Cond
+	queue  []*replica // each at most once, and not while it is being applied
+	closed bool
+}
+
+func (a *appliers) add(r *replica, requests []*raftpb.Message) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r.toApply = append(r.toApply, requests...)
+	if !r.scheduled {
+		r.scheduled = true
+		a.queue = append(a.queue, r)
+	}
+}
+
+// wakeOne ends each turn of the loop. One applier takes a beat's small batches sooner than several could be woken,
+// and a backlog that outlasts turns gets one more with each.
+func (a *appliers) wakeOne() {
+	if !a.caughtUp() {
+		a.ready.Signal()
+	}
+}
+
+func (a *appliers) caughtUp() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.queue) == 0
+}
+
+// next gives back the replica that the caller had, if any, and waits for another. It returns nil at the end.
+func (a *appliers) next(previous *replica) (r *replica, work []*raftpb.Message) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if previous != nil {
+		if previous.scheduled = len(previous.toApply) > 0; previous.scheduled {
+			a.queue = append(a.queue, previous)
+		}
+	}
+	for len(a.queue) == 0 && !a.closed {
+		a.ready.Wait()
+	}
+	if a.closed {
+		return nil, nil
+	}
+	r, a.queue[0], a.queue = a.queue[0], nil, a.queue[1:]
+	work, r.toApply = r.toApply, nil
+	return r, work
+}
+
+func (a *appliers) close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.closed = true
+	a.ready.Broadcast()
+}
+
+func (h *Host) applyLoop() {
+	const maxUnheard = time.Millisecond
+	var unheard time.Duration
+	for r, work := h.appliers.next(nil); r != nil; r, work = h.appliers.next(r) {
+		began := time.Now()
+		r.apply(work)
+		// The loop hears of a beat's results together, so that they are answered together.
+		if unheard += time.Since(began); unheard > maxUnheard || h.appliers.caughtUp() {
+			unheard = 0
+			signal(h.inbox.wake)
+		}
+	}
+}
+
+// outcome is what one batch did.
+type outcome struct {
+	entries   []*raftpb.Entry
+	results   []any                // one for each entry
+	changes   []*raftpb.ConfChange // those that took effect
+	rows      *consensuspb.Applied
+	responses []*raftpb.Message
+}
+
+func (r *replica) apply(work []*raftpb.Message) {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	o := &outcome{}
+	for _, m := range work {
+		o.entries = append(o.entries, m.GetEntries()...)
+		o.responses = append(o.responses, m.GetResponses()...)
+	}
+	if n := afterCheckpoint(o.entries); n > 0 && n < len(o.entries) {
+		r.run(&outcome{entries: o.entries[:n]})
+		o.entries = o.entries[n:]
+	}
+	r.run(o)
+}
+
+// run applies one batch, and tells the loop.
+func (r *replica) run(o *outcome) {
+	if r.machine == nil || r.stopped() != nil {
+		return
+	}
+	if err := recovered(func() error { return r.applyBatch(o) }); err != nil {
+		r.machine = nil
+		r.host.inbox.post(func() { r.stop(r.refusal(err)) })
+		return
+	}
+	if r.rows = o.rows; o.entries[len(o.entries)-1].GetType() == entryCheckpoint {
+		r.checkpoint(o.rows)
+	}
+	r.applied.Store(o.rows.Index)
+	r.entries.Release(o.rows.Index)
+	r.host.inbox.add(func() { r.do(func() { r.finishBatch(o) }) })
+}
+
+func (r *replica) applyBatch(o *outcome) error {
+	batch := r.host.db.Batch(r.group)
+	defer batch.Close()
+	last := o.entries[len(o.entries)-1]
+	o.rows = &consensuspb.Applied{
+		Replica: uint64(r.id), Index: last.GetIndex(), Term: last.GetTerm(), Voters: r.rows.Voters, Learners: r.rows.Learners,
+	}
+	o.rows.Departed = r.rows.Departed
+	o.results = make([]any, len(o.entries))
+	for i, e := range o.entries {
+		if err := batch.Err(); err != nil {
+			return err
+		}
+		if kind := e.GetType(); kind != raftpb.EntryNormal && kind != entryCheckpoint {
+			result, err := o.changeMembers(e)
+			o.results[i] = result
+			batch.Fail(err)
+		} else if len(e.GetData()) > 0 {
+			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
+		}
+	}
+	r.machine.Finish(batch)
+	batch.Put([]byte(appliedKey), o.rows)
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	r.machine.Applied()
+	return nil
+}
+
+// finishBatch is the loop's part in applying.
+func (r *replica) finishBatch(o *outcome) {
+	r.seen = o.rows
+	r.applies.end(r.host.loop.ticks, len(o.responses)) // Each of Raft's requests has one response.
+	for _, change := range o.changes {
+		r.raft.ApplyConfChange(change)
+		if change.GetType() == raftpb.ConfChangeRemoveNode {
+			r.forget(ReplicaID(change.GetNodeId()))
+		}
+	}
+	if len(o.changes) > 0 {
+		r.publishMembers()
+	}
+	r.deliver(o.responses)
+	r.settle(o.entries, o.results)
+	r.reads.release(o.rows.Index)
+}

@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// A busy node talks once a beat. The proposals and fresh reads of all its groups gather, and enter Raft in one turn of
+// the loop, so they share one sync and one message to each peer. The peer answers in one message too, after its own
+// sync. Only time depends on any of this.
+
+// beat holds the requests that wait for the next one. It is under inbox.mu.
+type beat struct {
+	length   time.Duration
+	timer    *time.Timer
+	waiting  []func()
+	due      bool
+	last     time.Time
+	lastSize int
+}
+
+// postOnBeat is post for a request. One that comes after a quiet beat waits for nothing, and nor does one that
+// is alone, as the last was.
+func (in *inbox) postOnBeat(work func(), alone bool) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.closed {
+		return false
+	}
+	b := &in.beat
+	if b.waiting = append(b.waiting, work); len(b.waiting) > 1 {
+		return true
+	}
+	switch wait := b.length - time.Since(b.last); {
+	case wait <= 0 || alone && b.lastSize == 1:
+		b.due = true
+		signal(in.wake)
+	case b.timer == nil:
+		b.timer = time.AfterFunc(wait, in.strike)
+	default:
+		b.timer.Reset(wait)
+	}
+	return true
+}
+
+func (in *inbox) strike() {
+	in.mu.Lock()
+	in.beat.due = true
+	in.mu.Unlock()
+	signal(in.wake)
+}
+
+// takeInto moves the requests to the head of a turn's work.
+func (b *beat) takeInto(work []func()) []func() {
+	if b.due = false; len(b.waiting) > 0 {
+		b.last, b.lastSize = time.Now(), len(b.waiting)
+		work = slices.Insert(work, 0, b.waiting...)
+		clear(b.waiting)
+		b.waiting = b.waiting[:0]
+	}
+	return work
+}
+
+// announces reports whether an append would only tell a follower of the commit index, which the next append or heartbeat
+// does as well. An empty append also finds out whether earlier ones were lost, so one goes out if heartbeats have overtaken those.
+func (f *follower) announces(m *consensuspb.Message) bool {
+	const overtaken = 3
+	if len(m.Entries) > 0 {
+		f.sentThrough, f.heartbeatsSince = m.Index+uint64(len(m.Entries)), 0
+		return false
+	}
+	return m.Index == f.sentThrough && f.heartbeatsSince < overtaken
+}
+
+// confirmsOnly reports whether all that waits for a peer are answers to heartbeats. If entries came with those,
+// the answers wait for the sync, to leave with its acknowledgements.
+func (box *outbox) confirmsOnly() bool {
+	for _, m := range box.messages {
+		if raftpb.MessageType(m.Type) != raftpb.MsgHeartbeatResp {
+			return false
+		}
+	}
+	return true
+}
+
+// answer is a result that its proposer has not been given yet.
+type answer struct {
+	proposal *proposal
+	result   any
+}
+
+// answerAll gives a turn's results, so that those for one gateway leave in one message.
+func (l *loop) answerAll() {
+	if len(l.answers) == 0 {
+		return
+	}
+	l.host.config.Net.Together(func() {
+		for _, a := range l.answers {
+			a.proposal.finish(a.result, nil)
+		}
+	})
+	clear(l.answers)
+	l.answers = l.answers[:0]
+}

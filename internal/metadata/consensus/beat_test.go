@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestABeatsProposalsShareOneMessageToEachPeer(t *testing.T) {
+	const groups = 20
+	c := newLoneCluster(t, 3, Config{Tick: time.Hour, Beat: 100 * time.Millisecond})
+	for group := uint64(1); group <= groups; group++ {
+		c.found(group, 1, 2, 3)
+	}
+	for group := uint64(1); group <= groups; group++ {
+		c.eventually("node 1 leads", func() bool { return c.status(1, group).Leader == id(1) })
+	}
+	round := func() {
+		var answers []<-chan error
+		for group := uint64(1); group <= groups; group++ {
+			answers = append(answers, c.begin(1, group, 0))
+		}
+		for _, answer := range answers {
+			must(t, <-answer)
+		}
+	}
+	round()
+	written := func() (sum uint64) {
+		for n := uint32(1); n <= 3; n++ {
+			sum += c.mesh.Net(n).Messages()
+		}
+		return sum
+	}
+	before := written()
+	round()
+	// The first proposal may go alone, and the last round's slower follower may answer late.
+	if got := written() - before; got > 12 {
+		t.Fatalf("%d commits took %d messages", groups, got)
+	}
+}
+
+func TestALostAppendIsFoundThoughCommitsAreNotAnnounced(t *testing.T) {
+	s := newStage(t, 3, Config{Beat: time.Millisecond}, 1, 2, 3)
+	s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp || l.to != 3 })
+	s.commit(1, 3, 0)
+	s.deliverAll()
+	s.beat("both followers catch up", func() bool { return s.applied(2) == s.applied(1) && s.applied(3) == s.applied(1) })
+	s.verify(1, 1, 2, 3)
+}
+
+func TestAGroupDoesNotWaitOutATimeOutForALeaderThatHasDied(t *testing.T) {
+	c := newCluster(t, 3, Config{Tick: 200 * time.Millisecond})
+	c.found(1, 1, 2, 3)
+	c.commit(1, 3, 0)
+	old := c.leader(1)
+	c.verify(1, 1, 2, 3)
+	c.commit(1, 1, 0)
+	began := time.Now()
+	c.stop(old)
+	c.leader(1, old)
+	if took := time.Since(began); took >= (electionTicks-1)*c.config.Tick {
+		t.Fatalf("the next leader took %v", took)
+	}
+}
+
+func TestABusyFollowerGathersEntriesUntilTwoQuietTicksHavePassed(t *testing.T) {
+	c := newCluster(t, 3, Config{Tick: time.Hour, Beat: time.Millisecond})
+	c.found(1, 1, 2, 3)
+	c.eventually("node 1 leads", func() bool { return c.status(1, 1).Leader == id(1) })
+	var commit uint64
+	c.eventually("node 2 holds entries back", func() (holds bool) {
+		must(t, c.propose(1, 1, 0))
+		c.inside(2, func(r *replica) {
+			if holds = r.gathered.entries > 1; holds {
+				commit = r.commit
+				r.tick(time.Now())
+				r.tick(time.Now())
+				if r.gathered.mayWait() {
+					t.Error("the entries may still wait")
+				}
+			}
+		})
+		return holds
+	})
+	c.eventually("node 2 applies them", func() bool { return c.status(2, 1).Applied >= commit })
+}
+
+func TestAFollowerThatIsBehindWaitsForNoTickBetweenSmallAndLargeEntries(t *testing.T) {
+	c := newCluster(t, 3, Config{Tick: time.Hour, Beat: time.Millisecond})
+	c.found(1, 1, 2, 3)
+	c.eventually("node 1 leads", func() bool { return c.status(1, 1).Leader == id(1) })
+	c.eventually("node 2 holds entries back", func() (holds bool) {
+		must(t, c.propose(1, 1, 0))
+		c.inside(2, func(r *replica) { holds = r.gathered.entries > 1 })
+		return holds
+	})
+	release := c.hangApplies(2)
+	defer release()
+	for range 4 {
+		must(t, c.propose(1, 1, maxApplyBytes))
+		must(t, c.propose(1, 1, 0))
+	}
+	lastLarge := c.status(1, 1).Applied - 1
+	release()
+	c.eventually("node 2 applies them", func() bool { return c.status(2, 1).Applied >= lastLarge })
+}

@@ -1,0 +1,230 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+const (
+	kindDigest = transport.KindConsensus + 8
+	// disputedKey names a row of the replica's own. It goes when a snapshot replaces the rows that were in doubt.
+	disputedKey = "\x00disputed"
+
+	digestWait = time.Second
+	// A replica asks again, after longer and longer pauses, for CompareEvery or for leastCompareWait.
+	maxComparePause  = 5 * time.Second
+	leastCompareWait = time.Minute
+	// roundsPerPeriod is how finely checkpoints are spread over CompareEvery.
+	roundsPerPeriod = 64
+)
+
+// poll is what the voters said of one checkpoint.
+type poll struct {
+	sums            map[uint64][]byte // by voter
+	pending, silent int
+	lacking         int // will never have a digest
+	hashing         int
+}
+
+// ask calls the voters that have not given a digest yet.
+func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
+	ctx, cancel := context.WithTimeout(ctx, digestWait)
+	defer cancel()
+	answers := make([]*consensuspb.Digest, len(mine.voters))
+	var calls sync.WaitGroup
+	for i, voter := range mine.voters {
+		if voter == uint64(r.id) {
+			p.sums[voter] = mine.sum
+		}
+		if p.sums[voter] != nil {
+			continue
+		}
+		calls.Go(func() {
+			query := &consensuspb.DigestQuery{Format: wireFormat, Group: r.group, Replica: voter, Index: mine.index}
+			response, err := r.host.config.Net.Call(ctx, ReplicaID(voter).Peer(), transport.Calls, kindDigest, query)
+			if answer := (&consensuspb.Digest{}); err == nil && answer.UnmarshalVT(response) == nil {
+				answers[i] = answer
+			}
+		})
+	}
+	calls.Wait()
+	p.pending, p.silent, p.lacking, p.hashing = 0, 0, 0, 0
+	for i, voter := range mine.voters {
+		if answers[i].GetHashing() {
+			p.hashing++
+		}
+		switch answer := answers[i]; {
+		case p.sums[voter] != nil:
+		case answer == nil:
+			p.silent++
+		case answer.Pending:
+			p.pending++
+		case len(answer.Sum) == 0:
+			p.lacking++
+		default:
+			p.sums[voter] = answer.Sum
+		}
+	}
+}
+
+func (p *poll) count(sum []byte) (agreeing int) {
+	for _, other := range p.sums {
+		if bytes.Equal(sum, other) {
+			agreeing++
+		}
+	}
+	return agreeing
+}
+
+// majority returns the digest that more than half of the voters have, or nil.
+func (p *poll) majority(voters int) []byte {
+	for _, sum := range p.sums {
+		if p.count(sum) > voters/2 {
+			return sum
+		}
+	}
+	return nil
+}
+
+func (h *Host) answerDigest(_ transport.Peer, request []byte, reply transport.Reply) {
+	if reply == nil {
+		return
+	}
+	query := &consensuspb.DigestQuery{}
+	if query.UnmarshalVT(request) != nil || query.Format != wireFormat {
+		reply(nil, errs.New(errs.Invalid, "the query for a digest is not understood"))
+	} else if r := h.replica(query.Group); r != nil && uint64(r.id) == query.Replica {
+		reply(r.digestAt(query.Index), nil)
+	} else {
+		reply(&consensuspb.Digest{}, nil)
+	}
+}
+
+// compare asks until a majority agrees, be it with this replica or against it, or no more can be learned.
+func (r *replica) compare(ctx context.Context, mine digest) {
+	h, p, differs := r.host, &poll{sums: map[uint64][]byte{}}, false
+	ctx, cancel := context.WithTimeout(ctx, max(h.config.CompareEvery, leastCompareWait))
+	defer cancel()
+	for pause := h.config.Tick; r.stopped() == nil; pause = min(2*pause, maxComparePause) {
+		if r.ask(ctx, mine, p); p.pending == 0 {
+			r.digests.awaited.CompareAndSwap(mine.index, 0)
+		}
+		if !differs && p.count(mine.sum) < len(p.sums) {
+			differs = true
+			h.integrity.mismatches.Add(1)
+			h.config.Log.Error("the replicas of a group differ", "group", fmt.Sprintf("%x", r.group), "replica", r.id,
+				"entry", mine.index, "digests", p.String())
+		}
+		switch right := p.majority(len(mine.voters)); {
+		case bytes.Equal(right, mine.sum):
+			h.integrity.agreements.Add(1)
+			r.setDisputed(false)
+			r.digests.compared.Store(mine.index)
+			r.awaitSlower(ctx, mine, p)
+			return
+		case right != nil:
+			unlock := h.lock(r.group)
+			h.condemn(r, fmt.Sprintf("its rows at entry %d differ from those of a majority", mine.index))
+			unlock()
+			return
+		case differs:
+			r.setDisputed(true)
+		}
+		if p.pending == 0 {
+			r.digests.compared.Store(mine.index)
+		}
+		if p.pending+p.silent == 0 || !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// awaitSlower holds a leader's next checkpoint back while a voter hashes. Otherwise one that takes longer than a
+// period would begin again each time, and never be compared.
+func (r *replica) awaitSlower(ctx context.Context, mine digest, p *poll) {
+	h := r.host
+	if status, _ := h.Status(r.group); status.Leader != r.id {
+		return
+	}
+	for pause := h.config.Tick; p.hashing > 0 && sleep(ctx, pause); pause = min(2*pause, maxComparePause) {
+		r.ask(ctx, mine, p)
+	}
+}
+
+func (p *poll) String() string {
+	short := map[string]string{}
+	for voter, sum := range p.sums {
+		short[ReplicaID(voter).String()] = fmt.Sprintf("%.6x", sum)
+	}
+	return fmt.Sprint(short)
+}
+
+// setDisputed is durable, so that a restart does not make a source of a replica that was in doubt.
+func (r *replica) setDisputed(disputed bool) {
+	h := r.host
+	r.applying.Lock()
+	if r.stopped() != nil || r.digests.disputed.Swap(disputed) == disputed {
+		r.applying.Unlock()
+		return
+	}
+	batch := h.db.Batch(r.group)
+	if disputed {
+		h.inbox.post(func() { r.do(r.cancelSnapshots) })
+		batch.Put([]byte(disputedKey), &consensuspb.Disputed{})
+	} else {
+		batch.Delete([]byte(disputedKey))
+	}
+	err := batch.Commit()
+	batch.Close()
+	r.applying.Unlock()
+	if err == nil {
+		_ = h.db.Flush(h.ctx) // If it fails, so has the host.
+	}
+}
+
+// checkpointLoop gives each group that this node leads a turn once in CompareEvery, at a time of its own.
+func (h *Host) checkpointLoop() {
+	period, due := h.config.CompareEvery, map[*replica]time.Time{}
+	for sleep(h.ctx, max(period/roundsPerPeriod, h.config.Tick)) {
+		next := make(map[*replica]time.Time, len(due))
+		for _, r := range h.allReplicas() {
+			at, known := due[r]
+			if !known {
+				at = time.Now().Add(rand.N(period))
+			}
+			if time.Now().After(at) {
+				if at = time.Now().Add(period); r.needsCheckpoint() {
+					// If it is refused, it is still needed at the next turn.
+					h.submit(r.group, &proposal{kind: entryCheckpoint, done: func(any, error) {}})
+				}
+			}
+			next[r] = at
+		}
+		due = next
+	}
+}
+
+// needsCheckpoint lets a group sleep on if nothing has happened since all who can be reached agreed. A voter
+// that has restarted has forgotten its digest, so what was done to its disk meanwhile is found.
+func (r *replica) needsCheckpoint() bool {
+	h := r.host
+	status, _ := h.Status(r.group)
+	if status.Leader != r.id || r.digests.awaited.Load() != 0 {
+		return false
+	}
+	last, _ := r.digests.latest()
+	if last.index != status.Applied || status.Disputed || time.Since(last.madeAt)+h.config.CompareEvery >= h.config.ScrubEvery {
+		return true
+	}
+	p := &poll{sums: map[uint64][]byte{}}
+	r.ask(h.ctx, last, p)
+	return p.lacking > 0 || p.count(last.sum) < len(p.sums)
+}

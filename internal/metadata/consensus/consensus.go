@@ -1,0 +1,136 @@
+// Package consensus runs many Raft groups on one node. They share a log, its syncs, the tables and the
+// links to each peer. It knows no command: a Machine gives each group's entries their meaning.
+//
+// It promises that a command reported as applied is on a majority's disks, and is applied once by every
+// replica; that every call ends in bounded time with a true answer, if only "unknown"; and that a
+// replica which may have forgotten something does not run, or is in recovery until that can do no harm.
+//
+// One goroutine, the loop, owns every Raft state machine, and never waits for a sync or an apply:
+//
+//	Propose, Fresh, peers ──▶ loop ──▶ peers
+//	                          │ ▲
+//	                          ▼ │
+//	         the log's writer, the appliers, snapshot streams
+//
+// Beside them, the reclaimer flushes the tables and retires the log's oldest segments, and checkers
+// hash rows and scrub files (digest.go, damage.go).
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+)
+
+// MaxCommandBytes bounds one command, so that an entry always fits in a message.
+const MaxCommandBytes = 12 << 20
+
+// ReplicaID is a Raft ID: node (24 bits), incarnation (16) and generation (24). A group never uses one twice.
+type ReplicaID uint64
+
+// NewReplicaID names the replica of that generation on a peer.
+func NewReplicaID(p transport.Peer, generation uint32) ReplicaID {
+	return ReplicaID(p.Node&0xffffff)<<40 | ReplicaID(p.Incarnation&0xffff)<<24 | ReplicaID(generation&0xffffff)
+}
+
+// Peer returns where the replica lives.
+func (r ReplicaID) Peer() transport.Peer {
+	return transport.Peer{Node: uint32(r >> 40), Incarnation: uint32(r>>24) & 0xffff}
+}
+
+// Generation tells apart the replicas that one peer has had of a group.
+func (r ReplicaID) Generation() uint32 { return uint32(r) & 0xffffff }
+
+func (r ReplicaID) String() string {
+	return fmt.Sprintf("%d.%d.%d", r.Peer().Node, r.Peer().Incarnation, r.Generation())
+}
+
+// Machine is a group's state machine. Calls for one group never overlap.
+type Machine interface {
+	// Apply runs one committed command, which it must not change. Many commands share one batch, which is
+	// committed with the applied index. The result goes to the local proposer, if there is one.
+	// A failed batch stops this replica, and only this one, for good.
+	Apply(batch *tables.Batch, index uint64, command []byte) (result any)
+	// Finish writes what Apply kept in memory, before the batch commits.
+	Finish(batch *tables.Batch)
+	// Applied is called after the batch has committed, and before results and fresh reads are released.
+	Applied()
+}
+
+// Config says where a host keeps its groups, and how it reaches its peers.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	Net *transport.Net
+	Log *slog.Logger
+	// Open makes a group's machine from its rows: after Found, at each start, and again after a snapshot has
+	// replaced them. It is not called for a replica that has no state yet. It must not keep the rows.
+	Open func(group uint64, rows *tables.Reader) (Machine, error)
+	// Parts are those of tables.Options.
+	Parts []string
+	// Tick is Raft's unit of time; 0 means 50 ms. A heartbeat is sent every 2, and an election follows 10 to 20 without one.
+	Tick time.Duration
+	// Beat is how long a busy host gathers proposals and fresh reads (beat.go). With 0 nothing waits, nor does news of a commit.
+	Beat time.Duration
+	// MaxLogBytes bounds the shared log, but while it is stretched for a follower's snapshot; 0 means 256 MiB.
+	MaxLogBytes int64
+	// MustExist says that a host has been opened here before, so that a blank Dir is a loss and not a beginning.
+	MustExist bool
+	// Heal has Open set a damaged log and tables aside, where it would fail. It keeps a small file beside Dir.
+	Heal bool
+	// CompareEvery is how often a group that has changed compares its replicas' rows, and ScrubEvery how often one
+	// that has not. The files are scrubbed at the shorter of the two. A CompareEvery of 0 means none of it.
+	CompareEvery, ScrubEvery time.Duration
+	// Recovering says that the disk may be an older image, so every replica found on it starts in recovery.
+	Recovering bool
+	// Directory may be nil.
+	Directory Directory
+}
+
+const (
+	defaultTick        = 50 * time.Millisecond
+	defaultMaxLogBytes = 256 << 20
+	leastMaxLogBytes   = 256 << 10
+
+	heartbeatTicks = 2
+	electionTicks  = 10
+)
+
+// NotLeader refuses a request that only the leader can serve. Nothing was done, and nothing will be.
+type NotLeader struct {
+	Leader ReplicaID // a hint, or 0
+}
+
+func (e *NotLeader) Error() string {
+	if e.Leader == 0 {
+		return "this replica is not the leader, and knows of none"
+	}
+	return fmt.Sprintf("this replica is not the leader; %v may be", e.Leader)
+}
+
+// ErrNoGroup says that the node has no replica of the group.
+var ErrNoGroup = errors.New("this node has no replica of the group")
+
+// Status is what one replica knows of its group.
+type Status struct {
+	Self, Leader     ReplicaID
+	Term, Applied    uint64
+	Voters, Learners []ReplicaID
+	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
+	Fed              uint64      // on the leader: it rises for as long as a learner is taking the state in
+	Idle             bool
+	// Disputed says that the replica differs from another, and that no majority has said which is right.
+	Disputed bool
+	// Recovering says that the replica takes no part in its group yet.
+	Recovering bool
+	// WaitingFor names those whose answers would end its recovery; or after that, while the group has no
+	// leader, the one with a newer log than this replica's, below which it will not vote.
+	WaitingFor []ReplicaID
+	Stopped    error // why the replica does not run, or nil
+}

@@ -1,0 +1,224 @@
+package consensus
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// A checkpoint is an entry with no data. Each replica hashes its rows as they are just after it, and asks the
+// voters for their digests. A replica judges only itself, so one that has gone wrong cannot do away with another.
+const (
+	entryCheckpoint raftpb.EntryType = 16
+	// maxHashes bounds the views that are held open. A replica that finds no slot sits that checkpoint out.
+	maxHashes = 16
+	// keptDigests lets a slow replica still compare when the others have gone on to the next checkpoint.
+	keptDigests = 4
+	// A row costs rowCostBytes beside its own, and the pacer is asked once for each hashStepBytes.
+	rowCostBytes  = 64
+	hashStepBytes = 256 << 10
+	// On a slow machine a step is charged by its time, so that hashing takes only this part of a core from the commits.
+	hashCoreShare = 6
+	// rowsPerGlance are hashed at once, between two looks at the clock.
+	rowsPerGlance = 64
+)
+
+// digests is a replica's part in comparing. It is for any goroutine.
+type digests struct {
+	// disputed says that a voter's digest has differed, and that no majority has since agreed with this replica's.
+	disputed atomic.Bool
+	// compared is the last checkpoint at which a majority agreed, or every voter that answers had had its say.
+	compared atomic.Uint64
+
+	// awaited is a checkpoint for which some voter, this one or another, may still be hashing, or 0.
+	awaited atomic.Uint64
+
+	mu      sync.Mutex
+	recent  []digest // oldest first
+	hashing uint64   // the checkpoint that is being hashed, or 0
+	cancel  context.CancelFunc
+}
+
+type digest struct {
+	index  uint64
+	sum    []byte
+	voters []uint64
+	madeAt time.Time
+}
+
+// afterCheckpoint returns the position that follows the last checkpoint among the entries, or 0.
+func afterCheckpoint(entries []*raftpb.Entry) int {
+	for i, e := range slices.Backward(entries) {
+		if e.GetType() == entryCheckpoint {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// checkpoint is called by the applier when a batch has ended with one. It gives up on the one before.
+func (r *replica) checkpoint(applied *consensuspb.Applied) {
+	h, d := r.host, &r.digests
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.cancel != nil {
+		d.cancel()
+	}
+	select {
+	case h.integrity.hashes <- struct{}{}:
+	default:
+		return
+	}
+	rows := h.db.View(r.group)
+	ctx, cancel := context.WithCancel(h.ctx)
+	d.hashing, d.cancel = applied.Index, cancel
+	d.awaited.Store(applied.Index)
+	go func() {
+		defer cancel()
+		defer d.awaited.CompareAndSwap(applied.Index, 0)
+		sum, err := h.hash(ctx, rows, applied)
+		rows.Close()
+		<-h.integrity.hashes
+		mine := digest{index: applied.Index, sum: sum, voters: applied.Voters, madeAt: time.Now()}
+		switch d.finish(mine); {
+		case err == nil:
+			r.compare(ctx, mine)
+		case ctx.Err() == nil:
+			h.inbox.post(func() { r.stop(r.refusal(err)) })
+		}
+	}()
+}
+
+func (d *digests) finish(made digest) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hashing == made.index {
+		d.hashing = 0
+	}
+	if made.sum != nil {
+		d.recent = append(d.recent[max(len(d.recent)+1-keptDigests, 0):], made)
+	}
+}
+
+// hash covers what a snapshot would carry: the members, and every row but the replica's own.
+func (h *Host) hash(ctx context.Context, rows *tables.Reader, applied *consensuspb.Applied) ([]byte, error) {
+	shared := applied.CloneVT()
+	shared.Replica = 0
+	members, err := shared.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	sum, pending, cost := sha256.New(), []byte(nil), 0
+	add := func(b []byte) {
+		pending = append(binary.LittleEndian.AppendUint32(pending, uint32(len(b))), b...)
+		cost += len(b)
+	}
+	add(members)
+	cursor := rows.Scan([]byte{1}, []byte{0xff})
+	var slice background.Slice
+	for began, count := time.Now(), 1; cursor.Valid() && err == nil; count++ {
+		add(cursor.Key())
+		add(cursor.Raw())
+		cursor.Next()
+		if cost += rowCostBytes; count%rowsPerGlance == 0 || cost >= hashStepBytes {
+			sum.Write(pending)
+			pending = pending[:0]
+			slice.GiveWay()
+		}
+		if cost >= hashStepBytes {
+			err = h.restFromHashing(ctx, cost, time.Since(began), len(applied.Learners) > 0)
+			began, cost, slice = time.Now(), 0, background.Slice{}
+		}
+	}
+	sum.Write(pending)
+	cursor.Close()
+	if err = errors.Join(err, tables.Blame(rows.Err())); err != nil {
+		return nil, err
+	}
+	return sum.Sum(nil), nil
+}
+
+// restFromHashing follows each step. A learner is filled only after the digest, and its group may be short of a voter
+// until then, so that one is paced as a snapshot is, by its time alone.
+func (h *Host) restFromHashing(ctx context.Context, costBytes int, worked time.Duration, forLearner bool) error {
+	if forLearner {
+		return h.restFromMoving(ctx, worked)
+	}
+	spentBytes := min(int64(worked.Seconds()*checkBytesPerSecond), hashStepBytes)
+	return h.integrity.pacer.wait(ctx, max(int64(costBytes), hashCoreShare*spentBytes))
+}
+
+// latest returns the newest digest, which may be none, and whether another is being made.
+func (d *digests) latest() (newest digest, hashing bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if n := len(d.recent); n > 0 {
+		newest = d.recent[n-1]
+	}
+	return newest, d.hashing != 0
+}
+
+func (r *replica) digestAt(index uint64) *consensuspb.Digest {
+	// The applier begins to hash before it publishes the index, so this order misses nothing.
+	behind, d := r.applied.Load() < index, &r.digests
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, made := range d.recent {
+		if made.index == index {
+			return &consensuspb.Digest{Sum: made.sum}
+		}
+	}
+	running := r.stopped() == nil
+	return &consensuspb.Digest{Pending: (behind || d.hashing == index) && running, Hashing: d.hashing != 0 && running}
+}
+
+// mayBeSource refuses to copy rows that may be wrong: the copy would side with them at the next checkpoint.
+func (r *replica) mayBeSource() error {
+	if r.digests.disputed.Load() {
+		return errs.New(errs.Unavailable, "this replica differs from another, and no majority has said which is right")
+	}
+	return nil
+}
+
+// compareAfter returns once the rows have been compared at a checkpoint beyond an index, and proposes one if need be.
+// A learner is filled only then, since rows may have gone wrong since the last.
+func (r *replica) compareAfter(ctx context.Context, index uint64) error {
+	h, d := r.host, &r.digests
+	if h.config.CompareEvery == 0 || d.compared.Load() > index {
+		return nil
+	}
+	done := make(chan error, 1)
+	h.submit(r.group, &proposal{kind: entryCheckpoint, done: func(_ any, err error) { done <- err }})
+	select {
+	case err := <-done:
+		if err != nil {
+			return err
+		}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for pause := time.Millisecond; d.compared.Load() <= index; pause = min(2*pause, h.config.Tick) {
+		if last, hashing := d.latest(); !hashing && (last.index <= index || time.Since(last.madeAt) > leastCompareWait) {
+			return errs.New(errs.Overloaded, "the rows could not be compared just now")
+		}
+		if !sleep(ctx, pause) {
+			return ctx.Err()
+		}
+		if err := r.stopped(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
+)
+
+// Heartbeats need no disk, so Raft would let a replica whose disk is full or hung lead for ever. A replica's
+// trouble is how long it has waited for room, an append or an apply. Followers tell their leader of theirs,
+// and it hands over only if they are much better off. Only time depends on this; safety is Raft's alone.
+const (
+	// sickTicks of trouble, two average election time-outs, make a replica sick.
+	sickTicks = 3 * electionTicks
+	// betterFactor tells a better disk from an equal one that happened to finish first.
+	betterFactor = 3
+	// memoryTicks is how long trouble counts against a follower after it has ended.
+	memoryTicks = 20 * electionTicks
+	// reportTicks is how long a leader believes what a follower said of its disk.
+	reportTicks = 3 * heartbeatTicks
+	// deferTicks is how long a sick replica leaves the election to others: two of their longest time-outs.
+	deferTicks = 4 * electionTicks
+	// maxUnappliedToLead entries are a fraction of a second of a hot namespace.
+	maxUnappliedToLead = 256
+	// maxDoublings of the election time-out make it 80 to 160 ticks.
+	maxDoublings = 3
+)
+
+type health struct {
+	applies      wait
+	nextHandOver uint64 // a tick of the loop
+
+	storedTerm, storedVote uint64       // the last that were given to the log
+	unsyncedBallots        atomic.Int32 // appends under way that change them
+	leaderlessTerms        int          // begun since a leader was last known
+}
+
+// report is what a follower last said of its disk.
+type report struct{ troubleTicks, until uint64 }
+
+// wait measures, in ticks of the loop, how long work has been outstanding with none of it ending.
+type wait struct {
+	outstanding    int
+	since          uint64
+	worst, worstAt uint64
+}
+
+func (w *wait) begin(now uint64) {
+	if w.outstanding++; w.outstanding == 1 {
+		w.since = now
+	}
+}
+
+func (w *wait) end(now uint64, count int) {
+	if count == 0 {
+		return
+	}
+	if ticks := w.current(now); ticks >= w.recent(now) {
+		w.worst, w.worstAt = ticks, now
+	}
+	w.outstanding, w.since = w.outstanding-count, now
+}
+
+func (w *wait) current(now uint64) uint64 {
+	if w.outstanding == 0 {
+		return 0
+	}
+	return now - w.since
+}
+
+func (w *wait) recent(now uint64) uint64 {
+	if now-w.worstAt > memoryTicks {
+		return w.current(now)
+	}
+	return max(w.worst, w.current(now))
+}
+
+// tickDisk watches the log for all groups at once, so that one which wakes on a sick disk knows it already.
+func (l *loop) tickDisk() {
+	l.appends.end(l.ticks, int(l.host.appended.Swap(0)))
+	if l.host.room() == nil {
+		l.noRoom.end(l.ticks, l.noRoom.outstanding)
+	} else if l.noRoom.outstanding == 0 {
+		l.noRoom.begin(l.ticks)
+	}
+}
+
+func (r *replica) trouble() uint64 {
+	l := &r.host.loop
+	return max(l.noRoom.current(l.ticks), l.appends.current(l.ticks), r.applies.current(l.ticks))
+}
+
+// Retire says that the node is about to stop. Its replicas go on voting, but report such trouble that no leader hands over to them.
+func (h *Host) Retire() { h.retiring.Store(true) }
+
+// recentTrouble is what a follower reports. One without room is no better than any leader, however briefly it has had none.
+// Nor is one with much to apply, as after a restart: it could answer nothing until it had.
+func (r *replica) recentTrouble() uint64 {
+	l := &r.host.loop
+	if l.noRoom.outstanding > 0 || r.host.retiring.Load() || r.commit > r.seen.Index+maxUnappliedToLead {
+		return math.MaxUint64
+	}
+	return max(l.noRoom.recent(l.ticks), l.appends.recent(l.ticks), r.applies.recent(l.ticks))
+}
+
+// handOverIfSick needs a majority that is better off. With fewer, the successor could commit nothing either,
+// and would answer "unknown" where this leader can answer "full".
+func (r *replica) handOverIfSick() {
+	now, trouble := r.host.loop.ticks, r.trouble()
+	if trouble < sickTicks || now < r.nextHandOver {
+		return
+	}
+	var best ReplicaID
+	better, least := 0, uint64(math.MaxUint64)
+	r.raft.WithProgress(func(number uint64, _ raft.ProgressType, p tracker.Progress) {
+		f := r.followers[ReplicaID(number)]
+		if f == nil || p.IsLearner || now > f.report.until || f.report.troubleTicks >= trouble/betterFactor {
+			return
+		}
+		better++
+		if p.State == tracker.StateReplicate && p.Match >= r.tickCommit && f.report.troubleTicks < least {
+			best, least = ReplicaID(number), f.report.troubleTicks
+		}
+	})
+	if best == 0 || better <= len(r.seen.Voters)/2 {
+		return
+	}
+	r.host.config.Log.Warn("a leader hands over, since its disk is full or slow", "group", fmt.Sprintf("%x", r.group), "to", best)
+	r.nextHandOver = now + sickTicks // Raft refuses proposals while it tries.
+	r.raft.TransferLeader(uint64(best))
+}
+
+// electionClockRuns reports whether this tick brings a replica that does not lead nearer to campaigning.
+func (r *replica) electionClockRuns() bool {
+	if r.belowFloor() || r.unsyncedBallots.Load() > 0 || r.trouble() >= sickTicks && r.silentTicks < deferTicks {
+		// Raft refuses its vote while it believes in a leader, and with its clock stopped it would go on believing.
+		if r.leader != 0 && r.silentTicks >= electionTicks {
+			_ = r.raft.ForgetLeader() // It cannot fail.
+		}
+		return false
+	}
+	// The first election has the usual time-out. A pre-vote begins no term, so being cut off lengthens nothing.
+	doublings := min(max(r.leaderlessTerms-1, 0), maxDoublings)
+	return r.host.loop.ticks%(1<<doublings) == 0
+}
+
+func (r *replica) countElections(previousTerm uint64) {
+	if r.leader != 0 {
+		r.leaderlessTerms = 0
+	} else if r.term != previousTerm {
+		r.leaderlessTerms++
+	}
+}
+
+// beginBallot reports whether an append changes the term or the vote, and if so counts it as unsynced.
+func (r *replica) beginBallot(a raftlog.Append) bool {
+	if a.Term == 0 || a.Term == r.storedTerm && a.Vote == r.storedVote {
+		return false
+	}
+	r.storedTerm, r.storedVote = a.Term, a.Vote
+	r.unsyncedBallots.Add(1)
+	return true
+}

@@ -1,0 +1,274 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+)
+
+const (
+	segmentsPerLog = 32
+	// hostGroup is no group: its rows belong to the host.
+	hostGroup = 0
+	pairedKey = "\x00paired"
+)
+
+// Host runs a node's replicas. Its methods are safe for concurrent use.
+type Host struct {
+	config Config
+	log    *raftlog.Log
+	db     *tables.DB
+
+	mu       sync.RWMutex
+	replicas map[uint64]*replica
+	lives    map[uint64]*sync.Mutex // by group; held while its replica is made, replaced or dropped
+
+	inbox     inbox
+	loop      loop
+	appliers  appliers
+	inFlight  load
+	received  load // batches from peers that wait for the loop
+	sent      atomic.Uint64
+	receiving chan struct{} // a slot for each snapshot on its way in
+	sendPacer pacer
+	reclaim   chan struct{}
+	pinned    atomic.Bool // reclaiming cannot shrink the log until entries commit
+	elections atomic.Uint64
+	handOvers atomic.Uint64
+	stretch   stretch
+	opened    atomic.Bool // the replicas on the disk have been started
+	integrity integrity
+
+	appended         atomic.Int64 // appends that have ended since the last tick
+	uncommittedBytes atomic.Int64 // of all replicas
+
+	// ctx ends, with the reason, when the host is closed or its disk has failed.
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	loopDone chan struct{}
+	closing  sync.Once
+
+	retiring atomic.Bool
+}
+
+func (c Config) withDefaults() Config {
+	c.Tick = cmp.Or(c.Tick, defaultTick)
+	c.MaxLogBytes = max(cmp.Or(c.MaxLogBytes, defaultMaxLogBytes), leastMaxLogBytes)
+	c.ScrubEvery = cmp.Or(c.ScrubEvery, c.CompareEvery)
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.Directory = cmp.Or[Directory](c.Directory, noDirectory{})
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	return c
+}
+
+func open(config Config, blank bool) (*Host, error) {
+	config.MustExist = config.MustExist && !blank
+	h := &Host{
+		config:    config,
+		replicas:  map[uint64]*replica{},
+		lives:     map[uint64]*sync.Mutex{},
+		receiving: make(chan struct{}, maxSnapshots),
+		reclaim:   make(chan struct{}, 1),
+		loopDone:  make(chan struct{}),
+	}
+	h.inbox.wake = make(chan struct{}, 1)
+	h.inbox.beat.length = config.Beat
+	h.appliers.ready.L = &h.appliers.mu
+	h.loop = newLoop(h)
+	h.integrity.init(blank)
+	h.ctx, h.cancel = context.WithCancelCause(context.Background())
+	if err := h.openDisk(); err != nil {
+		// The cause comes first: a compaction that has met damage fails all that follows.
+		err = cmp.Or(h.Soundness().Failure, err)
+		h.cancel(err)
+		return nil, errors.Join(err, h.closeDisk())
+	}
+	go h.loop.run()
+	// There are at least two appliers, so that one slow batch does not hold up every other group.
+	for range min(max(runtime.GOMAXPROCS(0), 2), 8) {
+		go h.applyLoop()
+	}
+	go h.reclaimLoop()
+	config.Net.Handle(kindBatch, h.receive)
+	config.Net.HandleStream(kindSnapshot, h.receiveSnapshot)
+	// A host that has met damage by now is returned as one that meets it later is.
+	if err := h.startAll(); err != nil && (!config.Heal || h.Soundness().Damage == nil) {
+		return nil, errors.Join(err, h.Close())
+	}
+	h.watchIntegrity()
+	h.opened.Store(true)
+	return h, nil
+}
+
+// Close answers all that waits, and closes the disk. Views must be closed by their owners.
+func (h *Host) Close() (err error) {
+	h.closing.Do(func() {
+		sound := h.ctx.Err() == nil
+		h.cancel(errs.New(errs.Unavailable, "this node is shutting down"))
+		<-h.loopDone
+		if sound && !h.db.Full() {
+			h.flushForNextStart()
+		}
+		if err = h.closeDisk(); sound {
+			err = errors.Join(err, h.writeEnd())
+		}
+	})
+	return err
+}
+
+// flushForNextStart saves applying the log again. Nothing depends on it, so a slow disk is not waited for.
+func (h *Host) flushForNextStart() {
+	ctx, cancel := context.WithTimeout(context.Background(), closeFlushWait)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = h.db.Flush(ctx)
+	}()
+	<-ctx.Done()
+}
+
+// fail stops every replica for good. The process stays up, to say so and to serve its other roles.
+func (h *Host) fail(err error) {
+	if h.ctx.Err() == nil {
+		h.config.Log.Error("the disk has failed, so this node's replicas stop", "error", err)
+		h.integrity.failed(err)
+		h.cancel(errs.New(errs.Unavailable, "this node's disk has failed: %v", err))
+	}
+}
+
+// stopped returns an errs.Unavailable once the host is closed or has failed.
+func (h *Host) stopped() error { return context.Cause(h.ctx) }
+
+func (h *Host) replica(group uint64) *replica {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.replicas[group]
+}
+
+func (h *Host) allReplicas() []*replica {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return slices.Collect(maps.Values(h.replicas))
+}
+
+// running returns the group's replica, or why none can serve.
+func (h *Host) running(group uint64) (*replica, error) {
+	if err := h.stopped(); err != nil {
+		return nil, err
+	}
+	r := h.replica(group)
+	if r == nil {
+		return nil, ErrNoGroup
+	}
+	return r, r.stopped()
+}
+
+// Groups returns the groups that have a replica here, in order.
+func (h *Host) Groups() []uint64 {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return slices.Sorted(maps.Keys(h.replicas))
+}
+
+// View returns this replica's applied rows, however stale. The caller closes it.
+func (h *Host) View(group uint64) (*tables.Reader, error) {
+	r, err := h.running(group)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.barredError(); err != nil {
+		return nil, err
+	}
+	if r.applied.Load() == 0 {
+		return nil, errs.New(errs.Unavailable, "this replica of group %x has no state yet", group)
+	}
+	rows := h.db.View(group)
+	// Rows are only erased or replaced after their replica has stopped, so asking again closes the race.
+	if err := cmp.Or(r.stopped(), rows.Err()); err != nil {
+		rows.Close()
+		return nil, errs.From(err, errs.Unavailable)
+	}
+	return rows, nil
+}
+
+// TableOperations counts the reads and writes of rows that have reached Pebble.
+func (h *Host) TableOperations() (reads, writes uint64) { return h.db.Operations() }
+
+// Status is cheap, and does not wake the group. Its slices must not be changed.
+func (h *Host) Status(group uint64) (Status, bool) {
+	r := h.replica(group)
+	if r == nil {
+		return Status{}, false
+	}
+	r.statusMu.Lock()
+	status := r.status
+	r.statusMu.Unlock()
+	status.Applied, status.Fed = r.applied.Load(), r.fed.Load()
+	status.Disputed = r.digests.disputed.Load()
+	if status.Stopped = cmp.Or(r.stopped(), h.stopped()); status.Stopped != nil {
+		status.Leader, status.CaughtUp = 0, nil
+	}
+	return status, true
+}
+
+// Elections returns how often a replica here has become leader of a group that had none.
+func (h *Host) Elections() uint64 { return h.elections.Load() }
+
+// HandOvers returns how often one has become leader because the last leader asked it to.
+func (h *Host) HandOvers() uint64 { return h.handOvers.Load() }
+
+// MessagesSent returns how many messages the replicas here have sent.
+func (h *Host) MessagesSent() uint64 { return h.sent.Load() }
+
+// LogBytes returns the size of the shared log.
+func (h *Host) LogBytes() int64 { return h.log.Bytes() }
+
+// room returns why the disk should be given no more entries just now, or nil.
+func (h *Host) room() error {
+	switch {
+	case h.DiskFull():
+		return errs.New(errs.Full, "the disk of node %d is full", h.config.Net.Self().Node)
+	case h.log.QueuedBytes() > h.config.MaxLogBytes/4:
+		return errs.New(errs.Overloaded, "the disk is not keeping up with the log")
+	case h.log.Bytes() >= h.logLimit():
+		return errs.New(errs.Overloaded, "the log has reached its limit")
+	}
+	return nil
+}
+
+// DiskFull reports whether the log or the tables have run out of room.
+func (h *Host) DiskFull() bool { return h.log.Full() || h.db.Full() }
+
+// recovered turns a panic into an error. Raft panics when its storage fails or a peer contradicts it, and
+// that must stop one replica, not the node.
+func recovered(step func() error) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			stack := make([]byte, 4<<10)
+			err = fmt.Errorf("panic: %v\n%s", p, stack[:runtime.Stack(stack, false)])
+		}
+	}()
+	return step()
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

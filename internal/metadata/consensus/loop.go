@@ -1,0 +1,156 @@
+package consensus
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+)
+
+// inbox is the work that other goroutines have for the loop. Each kind of work is bounded where it is made.
+type inbox struct {
+	mu       sync.Mutex
+	work     []func()
+	beat     beat
+	suspects map[uint32]struct{}
+	closed   bool
+	wake     chan struct{}
+}
+
+// post reports false if the loop has ended, and will never run the work.
+func (in *inbox) post(work func()) bool {
+	defer signal(in.wake)
+	return in.add(work)
+}
+
+// add is post for a caller that has more to add, and then wakes the loop itself.
+func (in *inbox) add(work func()) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.closed {
+		in.work = append(in.work, work)
+	}
+	return !in.closed
+}
+
+func (in *inbox) take(spare []func(), last bool) (work []func(), suspects map[uint32]struct{}) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	work, suspects = in.work, in.suspects
+	if in.beat.due || last {
+		work = in.beat.takeInto(work)
+	}
+	in.work, in.suspects, in.closed = spare[:0], nil, last
+	return work, suspects
+}
+
+// loop is the state of the goroutine that drives Raft. Each turn takes all the work that waits, advances
+// the replicas that it touched, and sends one batch to each peer.
+type loop struct {
+	host     *Host
+	ticks    uint64
+	awake    map[*replica]struct{} // only these are ticked
+	marked   []*replica
+	peers    map[transport.Peer]*peer
+	unsent   []*peer
+	logBytes int64 // when the reclaimer was last told to look
+	// takenBytes of entries have been given to Raft, and not yet to the log.
+	takenBytes int64
+	sending    int // snapshots on their way out
+	// syncing says that this turn has given the log something that is waited for.
+	syncing bool
+	answers []answer
+
+	appends, noRoom wait
+	catchUp         catchUp
+}
+
+func newLoop(h *Host) loop {
+	return loop{host: h, awake: map[*replica]struct{}{}, peers: map[transport.Peer]*peer{}}
+}
+
+func (l *loop) run() {
+	h := l.host
+	ticker := time.NewTicker(h.config.Tick)
+	defer ticker.Stop()
+	var spare []func()
+	for h.ctx.Err() == nil {
+		tick := false
+		select {
+		case <-h.inbox.wake:
+		case <-ticker.C:
+			tick = true
+		case <-h.ctx.Done():
+		}
+		work, suspects := h.inbox.take(spare, false)
+		l.catchUp = catchUp{}
+		for _, do := range work {
+			do()
+		}
+		clear(work)
+		spare = work
+		l.suspect(suspects)
+		// Messages come first, so that a loop that was held up does not mistake its own delay for silence.
+		if l.advance(); tick {
+			l.tick()
+			l.advance()
+		}
+		l.flush()
+		if l.syncing || tick {
+			l.syncing = false
+			h.log.Wake()
+		}
+		l.answerAll()
+		h.appliers.wakeOne()
+		if tick || h.log.Bytes() != l.logBytes {
+			l.logBytes = h.log.Bytes()
+			signal(h.reclaim)
+		}
+	}
+	l.end()
+}
+
+func (l *loop) mark(r *replica) {
+	if !r.marked {
+		r.marked = true
+		l.marked = append(l.marked, r)
+	}
+}
+
+func (l *loop) advance() {
+	for _, r := range l.marked {
+		r.marked = false
+		if r.stopped() == nil {
+			r.guard(r.advance)
+		}
+	}
+	clear(l.marked)
+	l.marked, l.takenBytes = l.marked[:0], 0
+}
+
+func (l *loop) tick() {
+	l.ticks++
+	l.tickDisk()
+	now := time.Now()
+	for r := range l.awake {
+		r.do(func() { r.tick(now) })
+	}
+	l.tickPeers()
+}
+
+// end answers everything that is still waiting.
+func (l *loop) end() {
+	h := l.host
+	work, _ := h.inbox.take(nil, true)
+	for _, r := range h.allReplicas() {
+		r.stop(h.stopped())
+	}
+	for _, do := range work {
+		do()
+	}
+	l.syncing = false
+	l.flush()
+	h.log.Wake()
+	h.appliers.close()
+	close(h.loopDone)
+}

@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+const (
+	// answerWait is the longest that a proposal or a fresh read waits, give or take a tick.
+	answerWait = 2500 * time.Millisecond
+	// successorTicks is how long a proposal outlives its leader's term, in case the next leader commits it.
+	successorTicks = 6
+
+	// One group may take half of the host's limits.
+	maxRequestsInFlight = 32 << 10
+	// maxUnapplied stops a leader whose entries outlive their proposals, as they do when its apply is stuck.
+	maxUnapplied = maxRequestsInFlight
+
+	// A leader whose applier is behind keeps about this much in its log, which is 15 to 25 ms of small commits, and at least so many entries.
+	aheadBytes, aheadEntries = 256 << 10, 8
+	// A proposal that has waited this long for its turn goes ahead.
+	longestHold = time.Second
+)
+
+// load counts the proposals and reads that have not been answered.
+type load struct {
+	requests, bytes atomic.Int64
+}
+
+// add reports whether there was room before this request, so the largest command is never starved.
+func (l *load) add(bytes, maxRequests, maxBytes int64) bool {
+	requests, before := l.requests.Add(1), l.bytes.Add(bytes)-bytes
+	return requests <= maxRequests && (bytes == 0 || before < maxBytes)
+}
+
+func (l *load) remove(bytes int64) {
+	l.requests.Add(-1)
+	l.bytes.Add(-bytes)
+}
+
+func (r *replica) admit(bytes int) error {
+	maxBytes := r.host.config.MaxLogBytes / 4
+	hostHasRoom := r.host.inFlight.add(int64(bytes), maxRequestsInFlight, maxBytes)
+	groupHasRoom := r.inFlight.add(int64(bytes), maxRequestsInFlight/2, maxBytes/2)
+	if hostHasRoom && groupHasRoom {
+		return nil
+	}
+	r.release(bytes)
+	return errs.New(errs.Overloaded, "too many requests are in flight")
+}
+
+func (r *replica) release(bytes int) {
+	r.host.inFlight.remove(int64(bytes))
+	r.inFlight.remove(int64(bytes))
+}
+
+type proposal struct {
+	replica     *replica
+	kind        raftpb.EntryType
+	data        []byte
+	done        func(result any, err error)
+	deadline    time.Time
+	term, index uint64 // of its entry, once it has one
+}
+
+func (p *proposal) finish(result any, err error) {
+	p.replica.release(len(p.data))
+	p.done(result, err)
+}
+
+// Propose offers a command to the group's log. The command must not be changed until done is called, which
+// happens exactly once, maybe before Propose returns, and within about 3 seconds. done must not block.
+//
+// With errs.Unknown the command may yet commit. With any other error (*NotLeader, ErrNoGroup, errs.Overloaded,
+// errs.Full, errs.Unavailable, errs.Invalid) it never will. Commands from one goroutine enter the log in order.
+func (h *Host) Propose(group uint64, command []byte, done func(result any, err error)) {
+	if len(command) == 0 || len(command) > MaxCommandBytes {
+		done(nil, errs.New(errs.Invalid, "a command must have 1 to %d bytes, not %d", MaxCommandBytes, len(command)))
+		return
+	}
+	h.submit(group, &proposal{kind: raftpb.EntryNormal, data: command, done: done})
+}
+
+func (h *Host) submit(group uint64, p *proposal) {
+	r, err := h.running(group)
+	if err == nil {
+		err = r.admit(len(p.data))
+	}
+	if err != nil {
+		p.done(nil, err)
+		return
+	}
+	p.replica, p.deadline = r, time.Now().Add(answerWait)
+	if !h.inbox.postOnBeat(p.arrive, h.inFlight.requests.Load() == 1) {
+		p.finish(nil, h.stopped())
+	}
+}
+
+func (p *proposal) arrive() {
+	r := p.replica
+	if err := r.stopped(); err != nil {
+		p.finish(nil, err)
+		return
+	}
+	r.waiting = append(r.waiting, p)
+	r.do(r.rouse)
+}
+
+// propose puts the proposals whose turn has come into the log as one message, which is what makes them share an append.
+func (r *replica) propose() {
+	if len(r.waiting) == 0 {
+		return
+	}
+	if err := r.mayPropose(); err != nil {
+		r.refuseWaiting(err)
+		return
+	}
+	r.refuseExcess()
+	due := r.waiting[:r.countDue()]
+	if len(due) == 0 {
+		return
+	}
+	entries := make([]*raftpb.Entry, len(due))
+	for i, p := range due {
+		entries[i] = &raftpb.Entry{Type: &p.kind, Data: p.data}
+		p.term, p.index = r.term, r.last+1+uint64(i)
+	}
+	if err := r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: entries}); err != nil {
+		r.refuseWaiting(&NotLeader{Leader: ReplicaID(r.raft.BasicStatus().LeadTransferee)})
+		return
+	}
+	// Proposals of an earlier term at these indexes are not in this leader's log. Another leader could still
+	// commit them, so all that can be said is that their fate is unknown.
+	for n := len(r.proposed); n > 0 && r.proposed[n-1].index > r.last; n-- {
+		r.proposed[n-1].finish(nil, errs.New(errs.Unknown, "the leader changed while the command was proposed"))
+		r.proposed = r.proposed[:n-1]
+	}
+	r.proposed = append(r.proposed, due...)
+	r.waiting, r.quietTicks = slices.Delete(r.waiting, 0, len(due)), 0
+}
+
+// countDue returns how many of the proposals that wait should enter the log now. A fresh read waits for all that is committed, so a queue
+// for the applier had better stand outside the log, where reads go past it (journal 91). Only time depends on this.
+func (r *replica) countDue() (n int) {
+	if r.commit <= r.seen.Index {
+		return len(r.waiting)
+	}
+	bytes := 0
+	for _, p := range r.proposed {
+		bytes += len(p.data)
+	}
+	for overdue := time.Now().Add(answerWait - longestHold); n < len(r.waiting); n++ {
+		p := r.waiting[n]
+		if bytes >= aheadBytes && len(r.proposed)+n >= aheadEntries && p.deadline.After(overdue) {
+			break
+		}
+		bytes += len(p.data)
+	}
+	return n
+}
+
+func (r *replica) mayPropose() error {
+	if !r.leads() {
+		return r.notLeader()
+	}
+	if r.last-r.seen.Index > maxUnapplied {
+		return errs.New(errs.Overloaded, "the group is far behind its log")
+	}
+	return r.host.room()
+}
+
+func (r *replica) refuseWaiting(err error) {
+	waiting := r.waiting
+	r.waiting = nil
+	for _, p := range waiting {
+		p.finish(nil, err)
+	}
+}
+
+// settle answers the proposals whose fate the applied entries decide. An index alone proves nothing,
+// since another leader may have put its own entry there.
+func (r *replica) settle(entries []*raftpb.Entry, results []any) {
+	first, last := entries[0].GetIndex(), entries[len(entries)-1]
+	for len(r.proposed) > 0 {
+		p := r.proposed[0]
+		// Terms never fall along a log, so a later term at an earlier index rules the entry out too.
+		if p.index > last.GetIndex() && p.term >= last.GetTerm() {
+			return
+		}
+		r.proposed[0], r.proposed = nil, r.proposed[1:]
+		if p.index <= last.GetIndex() && entries[p.index-first].GetTerm() == p.term {
+			r.host.loop.answers = append(r.host.loop.answers, answer{p, results[p.index-first]})
+		} else {
+			p.finish(nil, r.notLeader())
+		}
+	}
+}
+
+func (r *replica) hurryProposed() {
+	soon := time.Now().Add(successorTicks * r.host.config.Tick)
+	for _, p := range r.proposed {
+		if p.deadline.After(soon) {
+			p.deadline = soon
+		}
+	}
+}
+
+func (r *replica) expireProposed(now time.Time) {
+	for len(r.proposed) > 0 && now.After(r.proposed[0].deadline) {
+		p := r.proposed[0]
+		r.proposed[0], r.proposed = nil, r.proposed[1:]
+		p.finish(nil, errs.New(errs.Unknown, "the command was proposed, but was not seen to commit in time"))
+	}
+}

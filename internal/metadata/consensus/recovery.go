@@ -1,0 +1,170 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// A replica whose disk may be an older image may have forgotten its votes, its term and the entries that it
+// acknowledged, while others still count on them. In recovery Raft hears nothing and says nothing, so to its
+// group the replica is simply down. It asks the others how they stand (probe.go), and recovery ends when
+//
+//   - every other voter has answered twice, so that whoever holds one of its promises has; or
+//   - a leader vouches that it has committed a new entry without it, which makes those promises moot.
+//
+// It then takes the highest term that it was told, with the vote of that term spent, and the newest log
+// that it was told of as its floor: it acts in elections as if that log were its own. model/recovery.pml checks this.
+
+// Directory is what the host's owner knows of groups from outside them. It is asked again and again, on the loop, and
+// must not block or call the host.
+type Directory interface {
+	// MayHaveHad reports whether the node may have had a replica that it is about to make, and have forgotten it.
+	MayHaveHad(group uint64, id ReplicaID) bool
+	// Voters returns those who may have a vote. The list may be older or newer than what a replica knows.
+	Voters(group uint64) []ReplicaID
+	// Left reports whether a replica has been removed from its group, which has committed an entry since.
+	Left(group uint64, id ReplicaID) bool
+	// LostDisk reports whether a replica's node has come back without it, or has been removed.
+	LostDisk(group uint64, id ReplicaID) bool
+	// Checked reports whether other nodes have had their time to show that this very disk is old.
+	Checked() bool
+}
+
+// noDirectory is that of a host whose owner knows nothing.
+type noDirectory struct{}
+
+func (noDirectory) MayHaveHad(uint64, ReplicaID) bool { return false }
+func (noDirectory) Voters(uint64) []ReplicaID         { return nil }
+func (noDirectory) Left(uint64, ReplicaID) bool       { return false }
+func (noDirectory) LostDisk(uint64, ReplicaID) bool   { return false }
+func (noDirectory) Checked() bool                     { return true }
+
+// GiveUp takes an operator's word that a peer is gone and has stopped, for a group that may be waiting for it.
+// The word serves that one wait, and is void as soon as the peer is heard from.
+func (h *Host) GiveUp(group uint64, gone transport.Peer) {
+	h.inbox.post(func() {
+		if r := h.replica(group); r != nil && r.inquiry != nil && len(r.inquiry.givenUp) < maxAsked {
+			r.inquiry.givenUp[gone] = true
+			r.do(r.askAgain)
+		}
+	})
+}
+
+// Settled reports that no replica is in recovery or below its floor.
+func (h *Host) Settled() bool {
+	return !slices.ContainsFunc(h.allReplicas(), func(r *replica) bool { return r.unsettled.Load() })
+}
+
+// standing is how far a replica can be trusted.
+type standing struct {
+	barred    atomic.Bool // it is in recovery
+	unsettled atomic.Bool // it is barred or below its floor
+	damaged   atomic.Bool // it has been condemned, or cannot be started from what the disk holds
+
+	inquiry *inquiry // from the start of recovery until the floor is reached
+	served  bool     // it has been through recovery
+	floor   position
+	pleas   map[ReplicaID]struct{} // on a leader: those for whom an entry is on its way
+}
+
+// position names an entry. Raft holds the log that ends at the later position to be the newer.
+type position struct{ term, index uint64 }
+
+func (p position) before(q position) bool {
+	return p.term < q.term || p.term == q.term && p.index < q.index
+}
+
+// takeStanding comes before the replica is known to any other goroutine. old is its halted forerunner, or nil.
+func (r *replica) takeStanding(old *replica) {
+	switch opened, config := r.host.opened.Load(), &r.host.config; {
+	case old != nil && old.id == r.id:
+		r.inquiry, r.served, r.floor, r.roster.told = old.inquiry, old.served, old.floor, old.roster.told
+	case opened && config.Directory.MayHaveHad(r.group, r.id), !opened && config.Recovering:
+		r.inquiry = newInquiry()
+	}
+	r.publishStanding(nil)
+}
+
+func (r *replica) publishStanding(waitingFor []ReplicaID) {
+	r.statusMu.Lock()
+	defer r.statusMu.Unlock()
+	r.barred.Store(r.inRecovery())
+	r.unsettled.Store(r.inquiry != nil)
+	r.status.Recovering, r.status.WaitingFor = r.inRecovery(), waitingFor
+}
+
+func (r *replica) inRecovery() bool { return r.inquiry != nil && !r.served }
+
+func (r *replica) belowFloor() bool { return position{r.lastTerm, r.last}.before(r.floor) }
+
+func (r *replica) barredError() error {
+	if r.barred.Load() {
+		return errs.New(errs.Unavailable, "this replica of group %x is in recovery, since its disk may be old", r.group)
+	}
+	return nil
+}
+
+// beginRecovery is for a follower that finds out by itself that its disk is old.
+func (r *replica) beginRecovery() {
+	_ = r.raft.ForgetLeader() // It cannot fail.
+	r.inquiry = newInquiry()
+	r.publishStanding(nil)
+	r.review()
+}
+
+func (r *replica) endRecovery(term uint64, floor position) {
+	// Raft has no call that sets the term and spends the vote, but a request from the replica itself does both.
+	self := uint64(r.id)
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: &self, To: &self, Term: new(max(term, r.term, seedTerm)), LogTerm: new(uint64(math.MaxUint64)),
+	})
+	r.served, r.floor, r.silentTicks = true, floor, 0
+	r.inquiry.restart(r.host.loop.ticks)
+	r.publishStanding(nil)
+	r.begin()
+}
+
+// dropFloorIfReached leaves the rest to Raft, which now has a log as good as any that was forgotten.
+func (r *replica) dropFloorIfReached() {
+	if r.served && r.inquiry != nil && !r.belowFloor() {
+		r.inquiry, r.floor = nil, position{}
+		r.publishStanding(nil)
+	}
+}
+
+// screen takes the messages that Raft must not see, and reports whether this was one.
+func (r *replica) screen(m *consensuspb.Message) bool {
+	if r.inquiry != nil {
+		delete(r.inquiry.givenUp, ReplicaID(m.From).Peer())
+	}
+	if m.Answer != nil {
+		r.hearAnswer(ReplicaID(m.From), m.Answer)
+		return true
+	}
+	if m.Probe != nil {
+		r.hearProbe(ReplicaID(m.From), m.Probe)
+	}
+	if r.inRecovery() {
+		r.noteSignOfLife(m)
+	}
+	if m.Probe != nil || r.barred.Load() {
+		return true
+	}
+	switch raftpb.MessageType(m.Type) {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return position{m.LogTerm, m.Index}.before(r.floor) || r.shuns(m.From)
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		return r.shuns(m.From)
+	case raftpb.MsgTimeoutNow:
+		return r.belowFloor()
+	default:
+		return false
+	}
+}

@@ -1,0 +1,366 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+const (
+	maxAppendBytes = 256 << 10
+	// The window of appends that a follower has not yet answered.
+	maxWindowMessages = 1024
+	maxWindowBytes    = 16 << 20
+	// maxApplyBytes bounds the entries in one batch of the tables, and so the time for which one group holds an applier.
+	maxApplyBytes = 64 << 10
+)
+
+// replica is one run of a group's Raft state machine. Whatever stops it, it never runs again: a snapshot,
+// for one, stops it and starts another from the disk.
+type replica struct {
+	host  *Host
+	group uint64
+	id    ReplicaID
+
+	// For any goroutine.
+	reason   atomic.Pointer[error] // why it has stopped
+	applied  atomic.Uint64
+	wanted   atomic.Uint64 // a follower that is catching up needs the entries after this one
+	fed      atomic.Uint64
+	inFlight load
+	digests  digests
+	statusMu sync.Mutex
+	status   Status
+
+	// For the appliers.
+	toApply   []*raftpb.Message // under appliers.mu, as is scheduled
+	scheduled bool
+	applying  sync.Mutex
+	machine   Machine
+	rows      *consensuspb.Applied
+
+	// The rest belongs to the loop.
+	raft    *raft.RawNode
+	entries raftlog.Reader
+	seen    *consensuspb.Applied // the newest of rows that the loop has heard of
+	marked  bool                 // it is on the loop's list for this turn
+
+	role         raft.StateType
+	leader       ReplicaID
+	term, commit uint64
+	last         uint64 // the index of the last entry, synced or not
+	lastTerm     uint64
+	logWhole     bool // these are known, and nothing shows that the log has forgotten more
+
+	waiting   []*proposal // not yet in the log
+	proposed  []*proposal // in the log, in order
+	reads     reads
+	gathered  gathered
+	followers map[ReplicaID]*follower
+	caughtUp  []ReplicaID
+	// offeredTerm is the last that a leader has asked it to take over in.
+	offeredTerm uint64
+	idleness
+
+	uncommitted uncommitted
+	health
+	standing
+	roster roster
+}
+
+func newReplica(h *Host, group uint64) *replica {
+	return &replica{host: h, group: group, followers: map[ReplicaID]*follower{}}
+}
+
+// load prepares the replica, before any other goroutine knows of it.
+func (r *replica) load(campaign bool) error {
+	h := r.host
+	applied, err := h.reconcile(r.group)
+	r.id, r.rows, r.seen = ReplicaID(applied.Replica), applied, applied
+	r.status.Self = r.id
+	// Even a replica that cannot start answers probes from its log.
+	state := h.log.State(r.group)
+	if r.logWhole = state != nil && !state.Dropped && !errors.Is(err, errForgotten); r.logWhole {
+		entries := h.log.Reader(r.group)
+		r.term = state.Term
+		r.last, _ = entries.LastIndex()
+		r.lastTerm, _ = entries.Term(r.last)
+	}
+	if err != nil {
+		return err
+	}
+	r.applied.Store(applied.Index)
+	if r.id.Peer() != h.config.Net.Self() {
+		return errors.New("it belongs to another node or incarnation")
+	}
+	if applied.Index > 0 {
+		rows := h.db.View(r.group)
+		defer rows.Close()
+		r.digests.disputed.Store(rows.Get([]byte(disputedKey), &consensuspb.Disputed{}))
+		r.machine, err = h.config.Open(r.group, rows)
+		if err = errors.Join(err, rows.Err()); err != nil {
+			return err
+		}
+	}
+	r.entries = h.log.Reader(r.group)
+	// The commit index is synced late, so the tables may know better.
+	r.commit = max(state.Commit, applied.Index)
+	r.raft, err = raft.NewRawNode(r.raftConfig(&raftpb.HardState{Term: new(r.term), Vote: new(state.Vote), Commit: new(r.commit)}))
+	if err != nil {
+		return err
+	}
+	if campaign || len(applied.Voters) == 1 && applied.Voters[0] == applied.Replica {
+		r.eagerTicks = 2 * electionTicks
+	}
+	r.storedTerm, r.storedVote = state.Term, state.Vote
+	r.loadUncommitted()
+	r.publishMembers()
+	r.publish()
+	return r.loadChanges()
+}
+
+func (r *replica) raftConfig(hard *raftpb.HardState) *raft.Config {
+	return &raft.Config{
+		ID:                        uint64(r.id),
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   storage{Reader: r.entries, replica: r, hard: hard},
+		Applied:                   r.seen.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxUncommittedEntriesSize: math.MaxUint64, // Propose counts them, to refuse one at a time.
+		MaxInflightMsgs:           maxWindowMessages,
+		MaxInflightBytes:          maxWindowBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{log: r.host.config.Log, group: r.group},
+	}
+}
+
+// storage is a replica's disk as Raft sees it.
+type storage struct {
+	raftlog.Reader
+	replica *replica
+	hard    *raftpb.HardState
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.hard, &raftpb.ConfState{Voters: s.replica.seen.Voters, Learners: s.replica.seen.Learners}, nil
+}
+
+// Snapshot only names a state. The rows are read when the stream begins, and may be newer by then.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	seen := s.replica.seen
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(seen.Index), Term: new(seen.Term)}}, nil
+}
+
+// do runs a step on the loop, unless the replica has stopped, and has the loop look at the outcome.
+func (r *replica) do(step func()) {
+	if r.stopped() != nil {
+		return
+	}
+	r.host.loop.mark(r)
+	r.guard(step)
+}
+
+func (r *replica) guard(step func()) {
+	if err := recovered(func() error { step(); return nil }); err != nil {
+		r.stop(r.refusal(err))
+	}
+}
+
+func (r *replica) stopped() error {
+	if reason := r.reason.Load(); reason != nil {
+		return *reason
+	}
+	return nil
+}
+
+// refusal logs why the replica cannot go on, and returns what its callers will be told.
+func (r *replica) refusal(err error) error {
+	if r.host.stopped() == nil {
+		r.host.config.Log.Error("a replica has stopped", "group", fmt.Sprintf("%x", r.group), "replica", r.id, "error", err)
+	}
+	headline, _, _ := strings.Cut(err.Error(), "\n")
+	return errs.New(errs.Unavailable, "this replica of group %x has stopped: %s", r.group, headline)
+}
+
+// stop answers all who wait. Only the loop calls it.
+func (r *replica) stop(reason error) {
+	if !r.reason.CompareAndSwap(nil, &reason) {
+		return
+	}
+	if r.leads() {
+		r.nudge() // Idle followers would go on believing in it, since its node still answers.
+	}
+	delete(r.host.loop.awake, r)
+	r.wanted.Store(0)
+	r.refuseWaiting(reason)
+	for _, p := range r.proposed {
+		p.finish(nil, errs.New(errs.Unknown, "the command was proposed, but %v", reason))
+	}
+	r.proposed = nil
+	r.reads.failAll(reason)
+	r.cancelSnapshots()
+	r.host.uncommittedBytes.Add(-r.uncommitted.bytes)
+	r.entries.Release(math.MaxUint64)
+}
+
+// advance hands on all that Raft has produced. It waits for none of it.
+func (r *replica) advance() {
+	r.drain()
+	r.propose()
+	r.askReadIndex()
+	r.drain()
+	r.applyGathered()
+	r.dropFloorIfReached()
+	r.publish()
+}
+
+func (r *replica) drain() {
+	for r.raft.HasReady() {
+		ready := r.raft.Ready()
+		r.observe(&ready)
+		var candidacy []*raftpb.Message
+		for _, m := range ready.Messages {
+			if m.GetTo() == standIn {
+				continue
+			}
+			switch m.GetType() {
+			case raftpb.MsgVote:
+				// Raft would ask for votes before its new term is durable. A candidate that won on others'
+				// votes alone, and then lost power, could lead the same term twice with different entries.
+				candidacy = append(candidacy, m)
+			case raftpb.MsgStorageAppend: // It follows all the messages to peers.
+				r.persist(m, append(candidacy, m.GetResponses()...))
+			case raftpb.MsgStorageApply:
+				r.gathered.add(m)
+			case raftpb.MsgSnap:
+				r.sendSnapshot(m)
+			default:
+				r.send(m)
+			}
+		}
+		for _, state := range ready.ReadStates {
+			r.reads.confirm(state, r.seen.Index)
+		}
+	}
+}
+
+// observe keeps the replica's copy of Raft's state current.
+func (r *replica) observe(ready *raft.Ready) {
+	led, term := r.leads(), r.term
+	if ready.SoftState != nil {
+		r.role, r.leader = ready.RaftState, ReplicaID(ready.Lead)
+	}
+	if !raft.IsEmptyHardState(ready.HardState) {
+		r.term, r.commit = ready.GetTerm(), ready.GetCommit()
+	}
+	if n := len(ready.Entries); n > 0 {
+		r.last, r.lastTerm = ready.Entries[n-1].GetIndex(), ready.Entries[n-1].GetTerm()
+		r.noteChanges(ready.Entries)
+	}
+	r.countUncommitted(ready.Entries)
+	r.countElections(term)
+	if r.leader != 0 {
+		r.eagerTicks = 0
+	} else if ready.SoftState != nil {
+		r.wake()
+	}
+	if led && (!r.leads() || r.term != term) {
+		r.steppedDown()
+	}
+	if r.leads() && (!led || r.term != term) {
+		if r.term == r.offeredTerm {
+			r.host.handOvers.Add(1)
+		} else {
+			r.host.elections.Add(1)
+		}
+		r.caughtUp = []ReplicaID{r.id}
+	}
+}
+
+func (r *replica) leads() bool { return r.role == raft.StateLeader }
+
+func (r *replica) steppedDown() {
+	r.reads.failUnconfirmed(r.notLeader())
+	r.hurryProposed()
+	r.cancelSnapshots()
+	clear(r.followers)
+	r.caughtUp, r.quietTicks, r.silentTicks = nil, 0, 0
+	r.wanted.Store(0)
+}
+
+func (r *replica) notLeader() error {
+	if r.leader == r.id {
+		return &NotLeader{}
+	}
+	return &NotLeader{Leader: r.leader}
+}
+
+// persist sends Raft's responses only once what they vouch for is durable. Meanwhile the loop goes on,
+// so a leader's entries travel while it syncs.
+func (r *replica) persist(m *raftpb.Message, responses []*raftpb.Message) {
+	a := raftlog.Append{Group: r.group, Entries: m.GetEntries(), Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
+	ballot := r.beginBallot(a)
+	r.host.loop.appends.begin(r.host.loop.ticks)
+	// A commit index alone is waited for by no one, and goes with the next write.
+	r.host.loop.syncing = r.host.loop.syncing || ballot || len(a.Entries)+len(responses) > 0
+	r.host.log.Queue(a, func(err error) {
+		r.host.appended.Add(1)
+		if ballot {
+			r.unsyncedBallots.Add(-1)
+		}
+		// An error means that the host has failed or is closing, which stops the replica.
+		if err == nil && len(responses) > 0 {
+			r.host.inbox.add(func() { r.do(func() { r.deliver(responses) }) })
+		}
+	})
+}
+
+func (r *replica) deliver(responses []*raftpb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == uint64(r.id) {
+			r.step(m)
+		} else {
+			r.send(m)
+		}
+	}
+}
+
+// step ignores Raft's only complaint here, which is of a response from one who is no longer a member.
+func (r *replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
+
+func (r *replica) publish() {
+	r.statusMu.Lock()
+	defer r.statusMu.Unlock()
+	r.status.Leader, r.status.Term, r.status.Idle, r.status.CaughtUp = r.leader, r.term, r.idle, r.caughtUp
+}
+
+func (r *replica) publishMembers() {
+	r.statusMu.Lock()
+	defer r.statusMu.Unlock()
+	r.status.Voters, r.status.Learners = replicaIDs(r.seen.Voters), replicaIDs(r.seen.Learners)
+}
+
+func replicaIDs(numbers []uint64) []ReplicaID {
+	var ids []ReplicaID
+	for _, n := range numbers {
+		ids = append(ids, ReplicaID(n))
+	}
+	return ids
+}

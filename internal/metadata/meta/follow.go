@@ -1,0 +1,88 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+const (
+	followAgainAfter = time.Second
+	foundingsAtOnce  = 32
+)
+
+// followDirectory makes and drops this node's replicas, the root's too, as the map lists and strikes them.
+func (s *Server) followDirectory(ctx context.Context) {
+	for followed := uint64(0); ; {
+		changed := s.maps.Changed()
+		m := s.maps.Map()
+		var work errgroup.Group
+		work.SetLimit(foundingsAtOnce)
+		work.Go(func() error { return s.followReplicas(m, cluster.RootGroup) })
+		for _, ns := range m.Since(followed).Namespaces {
+			work.Go(func() error { return s.follow(m, ns) })
+		}
+		var again <-chan time.Time
+		if err := work.Wait(); err != nil {
+			s.log.Warn("could not make or drop a replica", "error", err)
+			again = time.After(followAgainAfter)
+		} else {
+			followed = m.Epoch()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-again:
+		}
+	}
+}
+
+func (s *Server) follow(m *cluster.Map, ns *clusterpb.Namespace) error {
+	if ns.Tombstone != nil {
+		return s.drop(ns.Id)
+	}
+	if err := s.followReplicas(m, ns.Id); err != nil {
+		return err
+	}
+	founders, mine := make([]consensus.ReplicaID, len(ns.Founders)), false
+	for i, id := range ns.Founders {
+		founders[i] = consensus.ReplicaID(id)
+		// A Raft ID names an incarnation, so a node with a new disk never takes up its old votes (rule 8).
+		mine = mine || founders[i].Peer() == s.net.Self() && !m.Left(ns.Id, founders[i]) && !m.Lost(ns.Id, founders[i])
+	}
+	if !mine {
+		return nil
+	}
+	return s.host.Found(ns.Id, founders, func(batch *tables.Batch) { namespace.Seed(batch, ns.FirstSettings) })
+}
+
+// followReplicas makes only a learner anew. A replica that has come further had rows, so if it is not here it is lost.
+func (s *Server) followReplicas(m *cluster.Map, group uint64) error {
+	if status, hosted := s.host.Status(group); hosted && m.Left(group, status.Self) {
+		if err := s.drop(group); err != nil {
+			return err
+		}
+	}
+	for _, replica := range m.ReplicaSet(group).GetReplicas() {
+		if id := consensus.ReplicaID(replica.Id); id.Peer() == s.net.Self() && replica.Stage == cluster.Learner && !replica.Lost {
+			return s.host.Join(group, id)
+		}
+	}
+	return nil
+}
+
+func (s *Server) drop(group uint64) error {
+	defer s.replicas.Delete(group)
+	if _, hosted := s.host.Status(group); hosted {
+		return s.host.Drop(group)
+	}
+	return nil
+}

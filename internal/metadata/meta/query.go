@@ -1,0 +1,148 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	queryWorkers      = 16
+	maxWaitingQueries = 8192
+)
+
+func (s *Server) runQueries(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case run := <-s.queries:
+			run()
+		}
+	}
+}
+
+// enqueue moves work that reads the disk off the goroutines of links and of Raft. What has waited for longer than its
+// caller is sure to is refused, so that a backlog does not outlive its cause. A caller that is still there asks again.
+func (c call) enqueue(run func()) {
+	queued, allowed := time.Now(), attemptTimeout
+	if c.ThisReplica {
+		allowed = patience
+	}
+	runIfAwaited := func() {
+		if time.Since(queued) > allowed {
+			c.refuse(errs.New(errs.Unavailable, "a replica is busy with other reads"))
+		} else {
+			run()
+		}
+	}
+	select {
+	case c.server.queries <- runIfAwaited:
+	default:
+		c.refuse(errs.New(errs.Overloaded, "too many reads are waiting"))
+	}
+}
+
+func (s *Server) query(c call) {
+	if !c.AnyReplica && !c.ThisReplica {
+		s.queryFresh(c)
+		return
+	}
+	// However stale a replica is, a version that it has is right. That it has not got something proves nothing,
+	// and nor does what it has of a branch.
+	c.enqueue(func() {
+		if answer, err := s.ask(c); c.ThisReplica && err != nil {
+			c.refuse(err)
+		} else if err == nil && (answer.Error == nil && !answer.Branch || c.ThisReplica) {
+			status, _ := s.host.Status(c.Group)
+			c.answer(answer, status.Leader)
+		} else {
+			s.queryFresh(c)
+		}
+	})
+}
+
+func (s *Server) queryFresh(c call) {
+	s.host.Fresh(c.Group, func(err error) {
+		switch {
+		case err != nil:
+			c.refuse(err)
+		case c.Group == cluster.RootGroup:
+			c.enqueue(func() { s.answerRoot(c) })
+		default:
+			c.enqueue(func() { s.answerNamespace(c) })
+		}
+	})
+}
+
+// answerRoot reads the cache, which the root's machine has brought up to all that it has applied.
+func (s *Server) answerRoot(c call) {
+	query := &metapb.MapQuery{}
+	if err := query.UnmarshalVT(c.Body); err != nil {
+		c.refuse(errs.New(errs.Invalid, "malformed query: %v", err))
+		return
+	}
+	c.answer(s.maps.Map().Since(query.Since), 0)
+}
+
+func (s *Server) answerNamespace(c call) {
+	if answer, err := s.ask(c); err != nil {
+		c.refuse(err)
+	} else {
+		c.answer(answer, 0)
+	}
+}
+
+// ask answers a query from this replica's rows as they are.
+func (s *Server) ask(c call) (*pb.Answer, error) {
+	query := &pb.Query{}
+	if err := query.UnmarshalVT(c.Body); err != nil {
+		return nil, errs.New(errs.Invalid, "malformed query: %v", err)
+	}
+	return s.answer(c.Group, query)
+}
+
+// Ask is Client.QueryReplica for this node's own replica.
+func (s *Server) Ask(group uint64, query *pb.Query) (*pb.Answer, error) {
+	answer, err := s.answer(group, query)
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.Error != nil:
+		return nil, answer.Error
+	case !fitsQuery(answer, query):
+		return nil, errs.New(errs.Unavailable, "this replica's answer does not fit the question")
+	}
+	return answer, nil
+}
+
+func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
+	rows, err := s.host.View(group)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	// An idle log's time stands still, while request IDs are born and leases age by this one.
+	loggedMs := uint64(0)
+	if r := s.replica(group); r != nil {
+		loggedMs = r.now().LoggedMs
+	}
+	answer := namespace.Answer(rows, query, loggedMs)
+	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs)
+	if answer.Description != nil {
+		status, _ := s.host.Status(group)
+		for _, id := range status.Voters {
+			answer.Voters = append(answer.Voters, uint64(id))
+		}
+	}
+	if err := rows.Err(); err != nil {
+		s.log.Error("could not read a namespace's rows", "group", group, "error", err)
+		return nil, errs.New(errs.Unavailable, "a replica could not read its tables: %v", err)
+	}
+	return answer, nil
+}

@@ -1,0 +1,218 @@
+// Package meta serves the two state machines, the root's and each namespace's, from their groups, and
+// holds the client that finds a group's leader.
+//
+// The server adds what a state machine cannot have: it stamps entries with logged time, tells a
+// namespace's log of the nodes, ends idle leases, drives large commits and expiry, and makes reads fresh. The client promises a true
+// account of doubt: it knows whether any attempt may have reached a log.
+package meta
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+)
+
+const (
+	kindPropose = transport.KindMeta + iota
+	kindQuery
+)
+
+// Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
+type Config struct {
+	FS          vfs.FS
+	Dir         string
+	Net         *transport.Net
+	Maps        *cluster.Cache
+	Log         *slog.Logger
+	Tick, Beat  time.Duration
+	MaxLogBytes int64
+	MustExist   bool
+	// CompareEvery and ScrubEvery are those of consensus.Config.
+	CompareEvery, ScrubEvery time.Duration
+	// So are Recovering and Directory.
+	Recovering bool
+	Directory  consensus.Directory
+}
+
+// Server is a node's meta role.
+type Server struct {
+	host *consensus.Host
+	net  *transport.Net
+	maps *cluster.Cache
+	log  *slog.Logger
+
+	replicas sync.Map // group → *replica, for namespaces
+	untidy   sync.Map // of groups
+	queries  chan func()
+	prompts  chan *replica
+	agenda   agenda
+	news     lastNews
+	garbage  garbage
+	ahead    decodedAhead
+	batches  *admission.Limiter
+	// opened is set once host is. Replicas apply their logs before that.
+	opened  atomic.Bool
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Open brings back the node's replicas and serves them.
+func Open(c Config) (*Server, error) {
+	s := &Server{
+		net: c.Net, maps: c.Maps, log: c.Log,
+		queries: make(chan func(), maxWaitingQueries),
+		prompts: make(chan *replica, maxWaitingPrompts),
+		batches: admission.NewLimiter("commits", queueDelay),
+	}
+	host, err := consensus.Open(consensus.Config{
+		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
+		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(),
+		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.host = host
+	s.opened.Store(true)
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.running.Go(func() { s.followDirectory(ctx) })
+	s.running.Go(func() { s.lead(ctx) })
+	for range queryWorkers {
+		s.running.Go(func() { s.runQueries(ctx) })
+	}
+	s.handle(kindPropose, s.propose)
+	s.handle(kindQuery, s.query)
+	return s, nil
+}
+
+// Host returns the node's Raft groups.
+func (s *Server) Host() *consensus.Host { return s.host }
+
+// Close stops every replica.
+func (s *Server) Close() error {
+	s.stop()
+	s.running.Wait()
+	return s.host.Close()
+}
+
+func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machine, error) {
+	if group == cluster.RootGroup {
+		return cluster.Open(rows, s.maps)
+	}
+	r, err := s.openReplica(group, rows)
+	if err != nil {
+		return nil, err
+	}
+	s.replicas.Store(group, r)
+	return r, nil
+}
+
+func (s *Server) replica(group uint64) *replica {
+	found, _ := s.replicas.Load(group)
+	r, _ := found.(*replica)
+	return r
+}
+
+// encodable is the result of a command, or the answer to a query.
+type encodable interface{ MarshalVT() ([]byte, error) }
+
+// call is a request that awaits its reply.
+type call struct {
+	*metapb.Request
+	server *Server
+	reply  transport.Reply
+}
+
+func (s *Server) handle(kind transport.Kind, serve func(call)) {
+	s.net.Handle(kind, func(_ transport.Peer, data []byte, reply transport.Reply) {
+		if reply == nil {
+			return
+		}
+		defer recycle.Put(data)
+		request := &metapb.Request{}
+		if err := request.UnmarshalVT(data); err != nil {
+			reply(nil, errs.New(errs.Invalid, "malformed request: %v", err))
+			return
+		}
+		if kind == kindQuery && !request.AnyReplica && !request.ThisReplica {
+			reply = withCommits(reply)
+		}
+		serve(call{request, s, reply})
+	})
+}
+
+// withCommits is for a fresh read, which is confirmed with the commits of its beat. Its answer waits a moment for
+// those to be applied, to leave with theirs.
+func withCommits(reply transport.Reply) transport.Reply {
+	return func(answer transport.Message, err error) {
+		reply(transport.Passenger{Message: answer, Wait: 2 * time.Millisecond}, err)
+	}
+}
+
+func (c call) answer(result encodable, leader consensus.ReplicaID) {
+	body, err := result.MarshalVT()
+	if err != nil {
+		c.reply(nil, errs.From(err, errs.Unknown))
+		return
+	}
+	c.reply(&metapb.Reply{Body: body, Leader: uint64(leader)}, nil)
+}
+
+// refuse replies with an error of consensus. Whatever is not known to have done nothing is in doubt.
+func (c call) refuse(err error) {
+	if notLeader, ok := errors.AsType[*consensus.NotLeader](err); ok {
+		c.reply(&metapb.Reply{Elsewhere: true, Leader: uint64(notLeader.Leader)}, nil)
+	} else if errors.Is(err, consensus.ErrNoGroup) {
+		c.reply(&metapb.Reply{Elsewhere: true, Absent: true}, nil)
+	} else {
+		c.reply(nil, errs.From(err, errs.Unknown))
+	}
+}
+
+func (s *Server) propose(c call) {
+	done := func(result any, err error) {
+		if err != nil {
+			c.refuse(err)
+		} else {
+			c.answer(result.(encodable), 0)
+		}
+	}
+	if c.Group == cluster.RootGroup {
+		s.host.Propose(c.Group, c.Body, done)
+		return
+	}
+	r := s.replica(c.Group)
+	if r == nil {
+		c.refuse(consensus.ErrNoGroup)
+		return
+	}
+	if c.Refusable {
+		var err error
+		if done, err = s.admit(c.Group, done); err != nil {
+			c.refuse(err)
+			return
+		}
+	}
+	if s.log.Enabled(context.Background(), slog.LevelDebug) {
+		done = s.logRequests(c, done)
+	}
+	s.tellStores(c.Group, r)
+	entry := r.stamp(c.Body)
+	s.host.Propose(c.Group, entry, s.ahead.add(entry, done))
+}

@@ -1,0 +1,63 @@
+package meta
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// Start is Propose for a small command and a caller that cannot wait, so that commands for many namespaces can leave
+// in one transport.Together. done is called once, and must not block.
+func (c *Client) Start(ns *clusterpb.Namespace, command *pb.Command, done func(*pb.Result, Doubt, error)) {
+	s := c.proposal(ns, command)
+	heard, _ := c.leaders.Load(ns.Id)
+	leader, _ := heard.(consensus.ReplicaID)
+	finish := func() {
+		result, err := s.propose(context.Background(), command)
+		done(result, s.doubt, err)
+	}
+	if leader == 0 || c.net.Suspect(leader.Peer().Node) {
+		go finish()
+		return
+	}
+	c.net.Go(leader.Peer(), transport.Calls, kindPropose, s.request, attemptTimeout, func(data []byte, err error) {
+		s.asked = leader
+		reply, err := s.hear(data, err)
+		if s.first = (&attempt{reply, err}); err == nil && !reply.Elsewhere {
+			finish()
+		} else {
+			go finish()
+		}
+	})
+}
+
+// attempt is what came of asking one replica.
+type attempt struct {
+	reply *metapb.Reply
+	err   error
+}
+
+// hear reads a replica's reply, and notes whether the lack of one leaves a doubt.
+func (s *search) hear(data []byte, err error) (*metapb.Reply, error) {
+	reply := &metapb.Reply{}
+	if err == nil {
+		err = reply.UnmarshalVT(data)
+	}
+	if err == nil {
+		return reply, nil
+	}
+	code := errs.Code(err)
+	if code == "" {
+		s.silent = s.asked
+	}
+	if code == errs.Unknown || code == "" && !errors.Is(err, transport.ErrNotSent) {
+		s.doubt = true
+	}
+	return nil, err
+}

@@ -1,0 +1,65 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// commitBatch runs many clients' commits in order, each seeing those before it.
+//
+// Their packs enter first, and each commit then finds its blocks as it would any that the namespace has (rule 4). A block
+// that no commit came to name loses its row when the entry ends. If the gate turns the packs away, a commit that needs
+// them is told to send its bytes, which records no outcome.
+func (s step) commitBatch(batch *pb.Batch) *pb.Result {
+	if err := s.checkPacks(batch.GetPacks()); err != nil {
+		return failed(err)
+	}
+	s.expectRows(batch)
+	room := s.budget()
+	room.until += (piecesPerEntry - 1) * s.pieceWork
+	if shared := (&pb.Commit{Packs: batch.GetPacks(), Protection: batch.GetProtection()}); s.gateCommit(shared, 0) == nil {
+		s.enterCommit(shared)
+	}
+	results := make([]*pb.Result, 0, len(batch.GetCommands()))
+	for _, command := range batch.GetCommands() {
+		if len(results) > 0 && room.spent() {
+			break
+		}
+		if command.Request == nil || command.GetCommit() == nil {
+			results = append(results, failed(errs.New(errs.Invalid, "a batch holds only commits with request IDs")))
+			continue
+		}
+		if commit := command.GetCommit(); commit.Transaction != "" || slices.ContainsFunc(commit.Changes, readsHistory) {
+			s.saveHistory()
+		}
+		result := s.once(command)
+		if result.Outcome != nil {
+			result.Outcome.LoggedMs = s.header.LoggedMs
+		}
+		results = append(results, result)
+	}
+	return &pb.Result{Results: results}
+}
+
+func readsHistory(c *pb.Change) bool {
+	return recursive(c) || sourceRef(c.GetChange()) != ""
+}
+
+func recursive(c *pb.Change) bool { return c.GetChange().GetRecursive() }
+
+// expectRows names the rows that a batch is likely to read.
+func (s step) expectRows(batch *pb.Batch) {
+	var key []byte
+	for _, command := range batch.GetCommands() {
+		for _, change := range command.GetCommit().GetChanges() {
+			key = append(append(key[:0], tableFiles), change.GetChange().GetPath()...)
+			s.rows.Expect(key)
+			for _, b := range change.GetBlocks() {
+				key = append(append(key[:0], tableBlocks), b.GetSha256()...)
+				s.rows.Expect(key)
+			}
+		}
+	}
+}

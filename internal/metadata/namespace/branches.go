@@ -1,0 +1,75 @@
+package namespace
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A branch is a long transaction whose ref is a name, and whose life has no end. No shard is written under a transaction's
+// lease, so that holds up no collection. To merge it is to commit it, and to delete it is to abort it.
+
+// maxBranches leaves most leases to what expires.
+const maxBranches = 1000
+
+func (s step) beginBranch(begin *pb.Begin) *pb.Result {
+	name := begin.Branch
+	switch {
+	case !names.IsName(name):
+		return failed(errs.New(errs.Invalid, "%.80q cannot name a branch", name))
+	case begin.Kind != pb.Transaction_KIND_LONG || begin.Upload != nil || begin.LifeMs != 0 || begin.ReserveBytes != 0:
+		return failed(errs.New(errs.Invalid, "a branch takes writes, does not expire, and has no size"))
+	case s.rows.Get(textKey(tableSnapshots, name), &pb.Snapshot{}):
+		return failed(errs.New(errs.Conflict, "the name %q was given to a snapshot, and so can never be a branch's", name))
+	case s.leaseOf(name) != 0:
+		return failed(errs.New(errs.Conflict, "there is already a branch %q", name))
+	case s.countBranches() >= maxBranches:
+		return failed(errs.New(errs.Full, "the namespace has %d branches; merge or delete some", maxBranches))
+	}
+	base, err := resolve(s.rows, s.header, begin.Ref)
+	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author})); err != nil {
+		return failed(err)
+	}
+	s.pin(base, true)
+	return s.open(&pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.unixMs, Author: begin.Author}, never, base)
+}
+
+func (s step) countBranches() (branches int) {
+	for _, lease := range s.leases.open {
+		if lease.Transaction.GetBranch() {
+			branches++
+		}
+	}
+	return branches
+}
+
+// namesBranch reports whether a name has ever been a branch's. A replica that finds a snapshot under a name may
+// therefore serve it, however stale it is.
+func namesBranch(rows *tables.Reader, name string) bool {
+	return rows.Get(textKey(tableFates, name), &pb.Fate{})
+}
+
+// explainBranch is nil if a name is that of an open branch.
+func explainBranch(rows *tables.Reader, name string, fate *pb.Fate, found bool) error {
+	switch {
+	case !found && rows.Get(textKey(tableSnapshots, name), &pb.Snapshot{}):
+		return errs.New(errs.Invalid, "%q is a snapshot's name, and snapshots never change", name)
+	case !found:
+		return errs.New(errs.NotFound, "there is no branch %q", name)
+	case fate.Version != 0:
+		return errs.New(errs.NotFound, "the branch %q was merged, as version %d, which ended it", name, fate.Version)
+	case fate.Error != nil:
+		return errs.New(errs.NotFound, "the branch %q has been deleted", name)
+	}
+	return nil
+}
+
+func errStopped(branch string, cause *errs.Error) *errs.Error {
+	return errs.New(cause.Code, "an earlier change to a large folder of %s stopped part-way (%s); look at the branch, and repeat this request, of which nothing was applied",
+		branch, strings.TrimSuffix(cause.Message, "; nothing was applied"))
+}

@@ -1,0 +1,112 @@
+package namespace
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// census goes by the asker's word on nodes. It looks at no layout if the log knows that word of each node that it holds
+// shards on, and that it has left no pack in need.
+func census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
+	counted := &pb.Counted{NodesEpoch: h.NodesEpoch, Unprotected: h.UnprotectedPacks, Raising: h.RaisedIndex != 0, Settings: h.Settings}
+	if h.PackBytes == 0 {
+		return counted
+	}
+	counted.StoredBytes, counted.PackBytes, counted.RawBytes, counted.RecodableBytes = h.StoredBytes, h.PackBytes, h.RawBytes, h.RecodableBytes
+	said, told := newStores(q.GetStores()), loadStores(rows)
+	news := slices.ContainsFunc(q.GetStores(), func(store *pb.Store) bool {
+		known := told.byNode[store.Node]
+		return known.GetLayouts() > 0 && (store.Incarnation > known.Incarnation || store.Down && !known.Down)
+	})
+	unchecked := func(store *pb.Store) bool {
+		return q.GetDoubtCrashed() && store.GetLayouts() > 0 && (store.CrashIndex != 0 || said.byNode[store.Node].GetCrashes() > store.Crashes)
+	}
+	doubts := slices.ContainsFunc(slices.Collect(maps.Values(told.byNode)), unchecked)
+	if !news && !doubts && told.byNode[q.GetHolder()].GetLayouts() == 0 && h.MendedIndex == h.TroubleIndex && h.FaultyPacks == 0 {
+		return counted
+	}
+	doubted := func(shard *blockpb.Shard) bool { return said.missing(shard) || unchecked(told.byNode[shard.Node]) }
+	in := newInspector(told, h)
+	for l := range layouts(rows, nil) {
+		missing := countShards(&l.sample, said.missing)
+		lost := missing > l.sample.GetScheme().GetParity()
+		if missing > 0 {
+			countMissing(counted, l, missing)
+		} else if _, crowd := in.crowd(&l.sample); crowd > in.zoneLimit(l.sample.Scheme) {
+			counted.Crowded += l.Packs
+		}
+		if doubts && !lost && beyondParity(&l.sample, doubted) {
+			counted.Doubted += l.Packs
+		}
+		if l.names(func(shard *blockpb.Shard) bool { return shard.Node == q.GetHolder() }) {
+			countHeld(counted, l, lost)
+		}
+	}
+	return counted
+}
+
+func countMissing(counted *pb.Counted, l *layout, missing uint32) {
+	margin := int32(l.sample.GetScheme().GetParity()) - int32(missing)
+	if margin < 0 {
+		counted.Lost += l.Packs
+	} else {
+		counted.Degraded, counted.MissingShards = counted.Degraded+l.Packs, counted.MissingShards+uint64(missing)*l.Packs
+	}
+	if counted.LeastMargin == nil || margin < *counted.LeastMargin {
+		counted.LeastMargin = &margin
+	}
+}
+
+func countHeld(counted *pb.Counted, l *layout, lost bool) {
+	counted.Held += l.Packs
+	if lost {
+		counted.HeldLost += l.Packs
+	}
+	counted.HeldBytes += l.ShardBytes
+	if block.Width(l.sample.Scheme) > block.Width(counted.HeldWidest) {
+		counted.HeldWidest = l.sample.Scheme.CloneVT()
+	}
+}
+
+// listLost goes through the living files and then the dead. A page may end between any two.
+func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostResponse {
+	page, stores, known := &varvepb.ListLostResponse{}, loadStores(rows), blockRows{}
+	if h.MendedIndex == h.TroubleIndex && h.FaultyPacks == 0 {
+		return page
+	}
+	if len(from) == 0 || from[0] != tableFiles && from[0] != tableDeadFiles {
+		from = tableKey(tableFiles)
+	}
+	cursor := rows.Scan(from, tables.After(from[:1]))
+	defer cursor.Close()
+	for ; cursor.Valid(); cursor.Next() {
+		if len(page.Files) == defaultPageFiles || rows.Work() > maxPageWork {
+			page.Next = bytes.Clone(cursor.Key())
+			return page
+		}
+		file, lost, gone := &pb.File{}, false, false
+		cursor.Read(file)
+		for _, b := range file.Blocks {
+			pack := readPack(rows, known.named(rows, b.Sha256).Pack).Pack
+			lost, gone = lost || beyondParity(pack, stores.missing), gone || beyondParity(pack, stores.lost)
+		}
+		if lost {
+			found := &varvepb.LostFile{Path: string(cursor.Key()[1:]), Size: file.Size, FromVersion: file.Birth, MayReturn: !gone}
+			if from[0] == tableDeadFiles {
+				found.Path, found.UntilVersion = pathOfDead(cursor.Key()), deathOf(cursor.Key())
+			}
+			page.Files = append(page.Files, found)
+		}
+	}
+	if from[0] == tableFiles {
+		page.Next = tableKey(tableDeadFiles)
+	}
+	return page
+}

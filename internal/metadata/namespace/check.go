@@ -1,0 +1,122 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// Bounds on what one entry holds (rule 10). A gateway sends more than that in pieces.
+const (
+	MaxPieceChanges = 1000
+	// A file is one row, so its blocks cannot come in pieces.
+	MaxFileBlocks = 100_000
+
+	maxMessageBytes     = 16 << 10
+	maxKeyBytes         = 256
+	maxContentTypeBytes = 256
+	maxMetadataBytes    = 8 << 10
+)
+
+// CheckChange reports why a change makes no sense, whatever the state.
+func CheckChange(change *varvepb.Change) error {
+	check := names.CheckPath
+	if change.GetRecursive() {
+		check = names.CheckFolder
+	}
+	if err := check(change.GetPath()); err != nil {
+		return err
+	}
+	// A condition must be one that its own commit falsifies, or two writers could both win on it.
+	mayDoNothing := change.GetRestore() != nil || change.GetDelete().GetMissingOk() || change.GetCopy().GetMissingOk() ||
+		change.GetDelete() != nil && change.GetIfVersion() == 0
+	if change.IfVersion != nil && mayDoNothing {
+		return errs.New(errs.Invalid, "%q has a condition, but the change might leave it as it is", change.Path)
+	}
+	switch put, from := change.GetPut(), change.GetCopy(); {
+	case put != nil && change.Recursive:
+		return errs.New(errs.Invalid, "%q is a folder, and a put writes one file", change.Path)
+	case put != nil:
+		return checkPut(put)
+	case from.GetMove() && from.FromRef != "":
+		return errs.New(errs.Invalid, "%q cannot be moved out of the past; copy it", from.From)
+	case names.IsTransaction(sourceRef(change)):
+		return errs.New(errs.Invalid, "files can be copied out of a transaction only by reading them")
+	case from != nil:
+		return check(from.From)
+	case change.GetRestore() != nil && (!change.Recursive || sourceRef(change) == ""):
+		return errs.New(errs.Invalid, "a restore takes a folder, and a version or snapshot")
+	case change.GetRestore() != nil:
+	case change.GetDelete() == nil:
+		return errs.New(errs.Invalid, "the change to %q is neither a put, a delete, a copy nor a restore", change.Path)
+	}
+	return nil
+}
+
+func checkPut(put *varvepb.Put) error {
+	if !isText(put.ContentType, maxContentTypeBytes) || strings.ContainsFunc(put.ContentType, unicode.IsControl) {
+		return errs.New(errs.Invalid, "a content type is one line of at most %d bytes", maxContentTypeBytes)
+	}
+	room := maxMetadataBytes
+	for name, value := range put.Metadata {
+		room -= len(name) + len(value)
+		if room < 0 || name == "" || !utf8.ValidString(name) || !utf8.ValidString(value) {
+			return errs.New(errs.Invalid, "a file's metadata is at most %d bytes of UTF-8, and has no empty name", maxMetadataBytes)
+		}
+	}
+	return nil
+}
+
+// sourceRef returns where a change reads, if not from the tree that it changes.
+func sourceRef(change *varvepb.Change) string {
+	return cmp.Or(change.GetCopy().GetFromRef(), change.GetRestore().GetFromRef())
+}
+
+// CheckOptions reports why a commit cannot have these options.
+func CheckOptions(options *varvepb.CommitOptions) error {
+	switch {
+	case !isText(options.GetMessage(), maxMessageBytes):
+		return errs.New(errs.Invalid, "a commit's message is at most %d bytes of UTF-8", maxMessageBytes)
+	case !isText(options.GetIdempotencyKey(), maxKeyBytes) || !isText(options.GetAuthor(), maxKeyBytes):
+		return errs.New(errs.Invalid, "an idempotency key, like an author, is at most %d bytes of UTF-8", maxKeyBytes)
+	}
+	return nil
+}
+
+func checkCommit(commit *pb.Commit) error {
+	switch {
+	case len(commit.GetChanges()) == 0 && (commit.GetTransaction() == "" || len(commit.Packs) == 0):
+		return errs.New(errs.Invalid, "the commit has no changes")
+	case len(commit.Changes) > MaxPieceChanges:
+		return errs.New(errs.Invalid, "one entry holds at most %d changes", MaxPieceChanges)
+	case commit.Transaction != "" && (commit.Options.GetMessage() != "" || commit.Options.GetIdempotencyKey() != "" || hasIfHead(commit.Options)):
+		return errs.New(errs.Invalid, "a message, an idempotency key and a condition on the head belong to the transaction's commit, or the branch's merge")
+	}
+	if err := CheckOptions(commit.Options); err != nil {
+		return err
+	}
+	for _, change := range commit.Changes {
+		if err := CheckLogged(change); err != nil {
+			return err
+		}
+		if len(change.Blocks) > MaxFileBlocks || slices.ContainsFunc(change.Blocks, malformed) {
+			return errs.New(errs.Invalid, "%q has a malformed block, or more than %d", change.Change.Path, MaxFileBlocks)
+		}
+	}
+	if commit.Protection == "" {
+		return nil
+	}
+	return block.CheckProtection(commit.Protection)
+}
+
+func hasIfHead(options *varvepb.CommitOptions) bool { return options != nil && options.IfHead != nil }
+
+func isText(s string, maxBytes int) bool { return len(s) <= maxBytes && utf8.ValidString(s) }

@@ -1,0 +1,110 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// commit makes the next version, or nothing. Its cost follows what it changes.
+func (s step) commit(commit *pb.Commit) *pb.Result {
+	if err := cmp.Or(checkCommit(commit), s.checkPacks(commit.GetPacks())); err != nil {
+		return failed(err)
+	}
+	if commit.Transaction != "" {
+		return s.stage(commit)
+	}
+	var fingerprint []byte
+	if commit.Options.GetIdempotencyKey() != "" {
+		fingerprint = addChanges(nil, commit.Changes)
+	}
+	if decided := s.prejudge(commit.Options, fingerprint); decided != nil {
+		return decided
+	}
+	p := s.newPlan(s.head(), piecesPerEntry)
+	switch err := p.addAll(commit.Changes); {
+	case errors.Is(err, errPlanFull):
+		return &pb.Result{TooLarge: true, Error: errs.New(errs.Invalid, "the commit is too large for one entry")}
+	case err != nil:
+		return failed(err)
+	case len(p.edits) == 0 && !slices.ContainsFunc(commit.Changes, restores):
+		return failed(errNothingToCommit())
+	case s.holdsUp(p.eachPath):
+		return failed(errHeldUp())
+	}
+	if refused := s.gateCommit(commit, 0); refused != nil {
+		return refused
+	}
+
+	// Every check is behind it.
+	s.enterCommit(commit)
+	s.newVersion(commit.Options, fingerprint, uint64(len(p.edits)), len(p.edits) <= maxListedChanges)
+	for _, path := range p.paths() {
+		e := p.edits[path]
+		s.reference(e.after)
+		s.header.Files += uint64(countOf(e.after) - countOf(e.before))
+		s.header.Bytes += e.after.GetSize() - e.before.GetSize()
+		if s.meetStagedCommit(path, e.before, e.after); s.header.StagedCommit.GetVersion() != 0 {
+			e.before = s.head().file(path) // If it was an intent, it has only now learned when its path was created.
+		}
+		s.change(path, e.before, e.after, layer{birth: s.header.Head, unixMs: s.unixMs})
+	}
+	return succeeded(s.header.Head)
+}
+
+func restores(change *pb.Change) bool { return change.Change.GetRestore() != nil }
+
+func countOf(file *pb.File) int64 {
+	if file == nil {
+		return 0
+	}
+	return 1
+}
+
+// prejudge answers a commit by its idempotency key, which comes before any condition, or by its condition
+// on the head. It is nil if neither decides.
+func (s step) prejudge(options *varvepb.CommitOptions, fingerprint []byte) *pb.Result {
+	if replayed := s.replay(options.GetIdempotencyKey(), fingerprint); replayed != nil {
+		return replayed
+	}
+	if hasIfHead(options) && *options.IfHead != s.header.Head {
+		err := errs.New(errs.Conflict, "the head is version %d, not %d; nothing was applied", s.header.Head, *options.IfHead)
+		err.Head = s.header.Head
+		return failed(err)
+	}
+	return nil
+}
+
+// newVersion moves the head. listed is as for addVersion.
+func (s step) newVersion(options *varvepb.CommitOptions, fingerprint []byte, changes uint64, listed bool) {
+	h := s.header
+	s.addVersion(&pb.Version{
+		UnixMs: s.unixMs, Message: options.GetMessage(), Author: options.GetAuthor(), Committer: options.GetCommitter(),
+		Changes: changes, ChangesBefore: h.Changes,
+	}, listed)
+	h.Changes += changes
+	s.useKey(options.GetIdempotencyKey(), fingerprint)
+}
+
+// change writes into the tables what a version did to a path. The new file comes with its references,
+// and the one that dies keeps its own, for the versions that have it.
+func (s step) change(path string, before, after *pb.File, by layer) {
+	if before == nil && after == nil {
+		return
+	}
+	s.addChange(by.birth, path, describeDeath(before, after == nil))
+	if before != nil {
+		s.batch.Put(deadFileKey(path, by.birth), before)
+		s.header.HistoricalBytes += before.Size
+	}
+	if after == nil {
+		s.batch.Delete(textKey(tableFiles, path))
+		return
+	}
+	after.Birth, after.UnixMs, after.Created = by.birth, by.unixMs, cmp.Or(before.GetCreated(), by.birth)
+	s.batch.Put(textKey(tableFiles, path), after)
+}

@@ -1,0 +1,114 @@
+package namespace
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A path is contested if a long transaction has written or claimed it, and another commit has changed it since the base.
+// The check of a commit decides each such path. A commit that fails leaves the transaction reading just what it did.
+
+// The ways to resolve contested paths.
+const (
+	ours   = "ours"
+	theirs = "theirs"
+)
+
+func checkOnConflict(how string) error {
+	if how != "" && how != ours && how != theirs {
+		return errs.New(errs.Invalid, "a conflict is resolved by %q or %q, not %.40q", ours, theirs, how)
+	}
+	return nil
+}
+
+// contest decides a contested path, and returns the intent that the path now has. Either intent may be nil.
+func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *pb.Intent) *pb.Intent {
+	t := lease.Transaction
+	switch {
+	case t.OnConflict == "" || t.OnConflict == ours && intent.GetConditional():
+		addConflict(l, path)
+	case intent != nil:
+		s.setYields(lease, path, intent, t.OnConflict == theirs)
+	case t.OnConflict == ours:
+		intent = &pb.Intent{File: treeAt(s.rows, s.header, t.Base).file(path), Implied: true}
+		s.reference(intent.File)
+		s.batch.Put(numberTextKey(tableIntents, lease.Id, path), intent)
+		t.Intents++
+		s.leases.renew(lease, s.header.LoggedMs)
+	}
+	return intent
+}
+
+func (s step) setYields(lease *pb.Lease, path string, intent *pb.Intent, yields bool) {
+	if intent.Yields != yields {
+		intent.Yields = yields
+		s.batch.Put(numberTextKey(tableIntents, lease.Id, path), intent)
+	}
+}
+
+func addConflict(l *pb.StagedCommit, path string) {
+	if i, found := slices.BinarySearch(l.Conflicts, path); !found && len(l.Conflicts) < maxPathsInError {
+		l.Conflicts = slices.Insert(l.Conflicts, i, path)
+	}
+}
+
+// hasLost reports whether a commit has conflicts, and no reason to look for more.
+func hasLost(l *pb.StagedCommit, t *pb.Transaction) bool {
+	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || len(l.Mend) > 0 || t.Kind == pb.Transaction_KIND_SPILL
+	return len(l.Conflicts) > 0 && enough
+}
+
+// lose answers a commit with its conflicts.
+func (s step) lose(lease *pb.Lease, l *pb.StagedCommit) *pb.Result {
+	t, paths := lease.Transaction, make([]*varvepb.PathVersion, len(l.Conflicts))
+	for i, path := range l.Conflicts {
+		paths[i] = &varvepb.PathVersion{Path: path, Version: s.head().file(path).GetBirth()}
+	}
+	what := "another commit came first"
+	if t.Kind == pb.Transaction_KIND_SPILL {
+		what = "a condition failed"
+	} else if t.OnConflict == ours {
+		what = `a condition no longer holds, and "ours" does not override it`
+	}
+	err := errConflict(s.header, what, paths)
+	if len(paths) == maxPathsInError {
+		err.Message += "; there may be more paths than are listed"
+	}
+	if t.Kind == pb.Transaction_KIND_LONG {
+		err.Message += "; " + t.Ref + " stays open, with all that it holds"
+		t.Contested, t.ContestedAt = l.Conflicts, s.header.Head
+	}
+	result := failed(err)
+	s.conclude(lease, result)
+	return result
+}
+
+// markConditions marks what a write to a transaction changes at or under a path that has a condition.
+func (p *plan) markConditions(changes []*pb.Change) {
+	for _, c := range changes {
+		if c.Change.IfVersion == nil && c.IfEtag == "" {
+			continue
+		}
+		if e := p.edits[c.Change.Path]; e != nil {
+			e.conditional = true
+		}
+		if c.Change.Recursive {
+			for path, e := range p.edits {
+				e.conditional = e.conditional || strings.HasPrefix(path, c.Change.Path)
+			}
+		}
+	}
+}
+
+// rewrite gives a new intent what it takes over from the old one. To write a path that a conflict has listed is to answer that
+// conflict. But a condition is checked against the transaction, and says nothing of the newest version, so it answers none.
+func rewrite(t *pb.Transaction, path string, old, intent *pb.Intent, conditional bool) {
+	intent.Base, intent.Conditional = old.GetBase(), conditional || old.GetConditional()
+	if _, listed := slices.BinarySearch(t.Contested, path); listed && !conditional {
+		intent.Base, intent.Conditional = t.ContestedAt, false
+	}
+}

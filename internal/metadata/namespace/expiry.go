@@ -1,0 +1,153 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// firstUsefulTrace follows the oldest version that is retained in any way. It never goes back.
+func firstUsefulTrace(h *pb.Header) []byte {
+	return numberKey(tableTraces, min(h.Oldest+1, cmp.Or(h.OldestPin, never)))
+}
+
+// expiryLimit returns the oldest version that must stay whatever its age.
+func expiryLimit(h *pb.Header) uint64 {
+	keep := h.Settings.GetKeepVersions()
+	if keep == 0 && h.Settings.GetKeepForMs() == 0 {
+		return 0
+	}
+	limit := h.Head - min(h.Head, max(keep, 1)-1)
+	if staged := h.StagedCommit.GetVersion(); staged != 0 {
+		// The files that it kills are not all in the table of the dead yet.
+		limit = min(limit, staged-1)
+	}
+	return limit
+}
+
+// expire lets old versions go. Its cost follows the changes that they made, not the size of the tree.
+func (s step) expire() {
+	h := s.header
+	if s.raiseOldest(); h.Oldest == 0 {
+		return
+	}
+	s.expireChanges()
+	forgettable := slices.MinFunc([][]byte{h.DisposedTo, numberKey(tableVersions, h.Oldest)}, bytes.Compare)
+	h.ForgottenTo = s.forget(h.ForgottenTo, forgettable)
+	h.UntracedTo = s.forget(h.UntracedTo, firstUsefulTrace(h))
+}
+
+// forget deletes the rows between two keys of one table, and returns where to go on. An empty `from` is the table's start.
+// Each range touches the one before, so the tables merge them.
+func (s step) forget(from, to []byte) []byte {
+	if len(from) == 0 {
+		from = to[:1]
+	}
+	if bytes.Compare(from, to) >= 0 {
+		return from
+	}
+	s.batch.DeleteRange(from, to)
+	return to
+}
+
+// raiseOldest counts a version's age from when the next took its place, so that any moment within the period can be read.
+func (s step) raiseOldest() {
+	h, limit := s.header, expiryLimit(s.header)
+	if h.Settings.GetKeepForMs() == 0 {
+		h.Oldest = max(h.Oldest, limit)
+	}
+	if h.Oldest >= limit || h.NextExpiryMs > h.LoggedMs {
+		return
+	}
+	b, rows := s.budget(), s.rows.Scan(historyKey(h.Oldest+1), tables.After(tableKey(tableVersions)))
+	defer rows.Close()
+	for rows.Valid() {
+		next := &pb.HistoryTime{}
+		rows.Read(next)
+		if h.NextExpiryMs = later(next.LoggedMs, h.Settings.GetKeepForMs()); h.NextExpiryMs > h.LoggedMs {
+			return
+		}
+		if h.Oldest = min(limit, numberOf(rows.Key())); h.Oldest == limit || b.spent() {
+			return
+		}
+		if rows.Next(); rows.Valid() && !isHistory(rows.Key()) {
+			rows.Seek(historyKey(h.Oldest + 1))
+		}
+	}
+}
+
+// expireChanges goes on through the changes of the versions up to the oldest, whose dead files no retained version has.
+func (s step) expireChanges() {
+	h, b, first := s.header, s.budget(), true
+	from, end := h.DisposedTo, numberKey(tableVersions, h.Oldest+1)
+	if len(from) == 0 {
+		from = numberKey(tableVersions, 0)
+	}
+	if bytes.Equal(from, end) {
+		return
+	}
+	for version, changed := range changesFrom(s.rows, from, h.Oldest) {
+		if !first && b.spent() {
+			h.DisposedTo = numberTextKey(tableVersions, version, changed.Path)
+			return
+		}
+		if first = false; changed.Birth != 0 {
+			s.dispose(version, changed, false)
+		} else if s.pins.before(version) {
+			s.batch.Put(numberTextKey(tableTraces, version, changed.Path), &pb.Mark{})
+		}
+	}
+	h.DisposedTo = end
+}
+
+// dispose decides what becomes of a dead file that retention no longer covers. While a pinned version has it, it is kept,
+// and comes here again when the last of those goes. Otherwise its blocks are released. A deletion then stays on as a
+// tombstone while some pin needs to know of it.
+func (s step) dispose(death uint64, dead *pb.Changed, kept bool) {
+	path, isTombstone := dead.Path, dead.Birth == tombstoneBirth
+	keep := func(row *pb.Changed) {
+		row.Path = ""
+		s.batch.Put(numberTextKey(tableKept, death, path), row)
+	}
+	if s.pins.covers(dead.Birth, death) {
+		if !kept {
+			keep(dead)
+		}
+		return
+	}
+	if !isTombstone {
+		s.releaseDead(death, dead)
+	}
+	if dead.Deleted && s.pins.needDeletion(dead.Created, death) {
+		if !isTombstone {
+			s.batch.Put(deadFileKey(path, death), &pb.File{Birth: tombstoneBirth})
+			keep(&pb.Changed{Birth: tombstoneBirth, Deleted: true, Created: dead.Created})
+		}
+		return
+	}
+	if s.batch.Delete(deadFileKey(path, death)); kept {
+		s.batch.Delete(numberTextKey(tableKept, death, path))
+	}
+	if dead.Deleted && s.pins.before(dead.Created) {
+		s.batch.Delete(numberTextKey(tableTraces, dead.Created, path))
+	}
+}
+
+func (s step) releaseDead(death uint64, dead *pb.Changed) {
+	s.header.HistoricalBytes -= dead.Size
+	for hash := range slices.Chunk(dead.Hashes, sha256.Size) {
+		s.releaseBlock(hash)
+	}
+	if dead.Size > 0 && len(dead.Hashes) == 0 {
+		file := &pb.File{}
+		if !s.rows.Get(deadFileKey(dead.Path, death), file) {
+			s.rows.Fail(fmt.Errorf("%q, which died in version %d, is disposed of twice", dead.Path, death))
+		}
+		s.release(file)
+	}
+}

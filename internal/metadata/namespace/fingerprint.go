@@ -1,0 +1,122 @@
+package namespace
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A fingerprint is what an idempotency key compares. It is the sum of its parts' digests as 256-bit numbers,
+// so the parts may come in any order and any number of pieces, and be taken out again. It leaves out where the
+// bytes lie and the conditions, since a job that runs again uploads afresh and may have seen newer versions.
+
+// addDigest returns fingerprint + sign × digest. Either may be empty, which is 0.
+func addDigest(fingerprint []byte, sign int, digest []byte) []byte {
+	sum, carry := make([]byte, sha256.Size), 0
+	copy(sum, fingerprint)
+	for i, digit := range digest {
+		carry += int(sum[i]) + sign*int(digit)
+		sum[i], carry = byte(carry), carry>>8
+	}
+	return sum
+}
+
+func digestOf(data []byte) []byte {
+	digest := sha256.Sum256(data)
+	return digest[:]
+}
+
+// addChanges sums up the changes of one commit, whose order does not matter.
+func addChanges(fingerprint []byte, changes []*pb.Change) []byte {
+	for _, change := range changes {
+		fingerprint = addDigest(fingerprint, 1, digestOf(describeChange(change)))
+	}
+	return fingerprint
+}
+
+// addFile counts a long transaction's file in or out. There a later write replaces an earlier one, so what
+// counts is the file that a path ends up with, and neither the order of the writes nor their number.
+func addFile(t *pb.Transaction, sign int, path string, file *pb.File) {
+	put := &varvepb.Change_Put{Put: &varvepb.Put{ContentType: file.ContentType, Metadata: metadataMap(file.Metadata)}}
+	t.Fingerprint = addDigest(t.Fingerprint, sign, digestOf(describeChange(&pb.Change{Change: &varvepb.Change{Path: path, Op: put}, Blocks: file.Blocks})))
+}
+
+// addRemovals counts a long transaction's deletions and restores as they were asked for, since what they
+// find differs when a job runs again. A restore undoes what came before it, so its place in the order counts.
+func addRemovals(t *pb.Transaction, changes []*pb.Change) {
+	for _, c := range changes {
+		switch {
+		case restores(c):
+			t.Removals = digestOf(append(describeChange(c), t.Removals...))
+		case c.Change.GetDelete() != nil || c.Change.GetCopy().GetMove():
+			t.Removals = addChanges(t.Removals, []*pb.Change{c})
+		}
+	}
+}
+
+func fingerprintOf(t *pb.Transaction) []byte { return addDigest(t.Fingerprint, 1, t.Removals) }
+
+// describeChange is an encoding that, unlike protobuf's, is the same on every replica and for ever.
+func describeChange(c *pb.Change) []byte {
+	var out []byte
+	add := func(fields ...string) {
+		for _, field := range fields {
+			out = append(binary.AppendUvarint(out, uint64(len(field))), field...)
+		}
+	}
+	change := c.GetChange()
+	add(change.GetPath())
+	switch put, from := change.GetPut(), change.GetCopy(); {
+	case put != nil:
+		add("put", put.ContentType)
+		for _, name := range slices.Sorted(maps.Keys(put.Metadata)) {
+			if name != names.TimeKey {
+				add("metadata", name, put.Metadata[name])
+			}
+		}
+		for _, b := range c.Blocks {
+			add("block", string(b.GetSha256()))
+		}
+	case from.GetMove():
+		add("move", from.From)
+	case from != nil:
+		add("copy", from.From, from.FromRef)
+	case change.GetRestore() != nil:
+		add("restore", change.GetRestore().FromRef)
+	default:
+		add("delete")
+	}
+	return out
+}
+
+func metadataList(metadata map[string]string) (list []string) {
+	if len(metadata) == 0 {
+		return nil
+	}
+	names := make([]string, 0, 8) // It stays on the stack.
+	for name := range metadata {
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	list = make([]string, 0, 2*len(names))
+	for _, name := range names {
+		list = append(list, name, metadata[name])
+	}
+	return list
+}
+
+func metadataMap(list []string) map[string]string {
+	if len(list) == 0 {
+		return nil
+	}
+	metadata := map[string]string{}
+	for i := 1; i < len(list); i += 2 {
+		metadata[list[i-1]] = list[i]
+	}
+	return metadata
+}

@@ -1,0 +1,215 @@
+package namespace
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// gate decides whether packs may enter the state (rules 2 to 4). It writes nothing. Its result is nil if
+// they may, and else names each pack that must be written again. owed says what a pack should be, and if it is not.
+func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Scheme, error)) *pb.Result {
+	var refused *pb.Result
+	spent := map[uint64]uint64{}
+	for i, pack := range packs {
+		spent[pack.Id.Lease] += uint64(pack.Size)
+		scheme, err := owed(pack)
+		if err == nil {
+			err = s.checkLease(pack.Id, spent[pack.Id.Lease])
+		}
+		if err == nil {
+			err = s.checkReceipts(pack)
+		}
+		if err == nil {
+			continue
+		}
+		if refused == nil {
+			refused = failed(errs.New(errs.Unavailable, "the bytes were not safely stored: %v; nothing was applied", err))
+		}
+		refused.Refusals = append(refused.Refusals, &pb.Refusal{Pack: uint32(i), Scheme: scheme.CloneVT()})
+	}
+	return refused
+}
+
+// gateCommit is the gate for a commit's packs, and for the blocks that it did not upload. Those must
+// have rows that are as strong as asked, and whole or else held for its transaction (rule 4).
+func (s step) gateCommit(commit *pb.Commit, holder uint64) *pb.Result {
+	uploaded := map[block.Hash]uint32{}
+	for _, pack := range commit.Packs {
+		for _, b := range pack.Blocks {
+			// A row keeps one size. To move it by another would spoil its packs' counts, and later stop every replica.
+			if cmp.Or(uploaded[block.Hash(b.Sha256)], s.blocks.get(s.rows, b.Sha256).GetSize(), b.Size) != b.Size {
+				return failed(errs.New(errs.Invalid, "block %x has two sizes", b.Sha256))
+			}
+			uploaded[block.Hash(b.Sha256)] = b.Size
+		}
+	}
+	for _, change := range commit.Changes {
+		if change.Reuse != pb.Reuse_REUSE_HINT {
+			if refused := s.gateReuse(change, holder != 0); refused != nil {
+				return refused
+			}
+			continue
+		}
+		for _, b := range change.Blocks {
+			if uploaded[block.Hash(b.Sha256)] == b.Size {
+				continue
+			}
+			row, owed := s.blocks.get(s.rows, b.Sha256), block.SchemeFor(s.header.Settings, commit.Protection, int(b.Size))
+			held := holder != 0 && row.GetSize() == b.Size && marked(s.rows, numberTextKey(tableHolds, holder, b.Sha256)) &&
+				s.blocks.pack(s.rows, row.Pack).Pack.GetScheme().GetParity() >= owed.GetParity()
+			if !held && !s.blocks.reusable(s.rows, &s.stores, b, owed) {
+				err := errs.New(errs.Unavailable, "%q has a block that was not uploaded, and that the namespace cannot vouch for; nothing was applied", change.Change.Path)
+				err.SendBytes = true
+				return failed(err)
+			}
+		}
+	}
+	return s.gate(commit.Packs, func(pack *blockpb.Pack) (*block.Scheme, error) { return s.checkStrength(pack, commit.Protection) })
+}
+
+// reusable reports whether a block has a row that can stand in for an upload.
+func (known *blockRows) reusable(rows *tables.Reader, stores *stores, b *blockpb.Block, owed *block.Scheme) bool {
+	row := known.get(rows, b.Sha256)
+	if row.GetSize() != b.GetSize() || row == nil {
+		return false
+	}
+	pack := known.pack(rows, row.Pack).Pack
+	return pack.GetScheme().GetParity() >= owed.GetParity() && stores.whole(pack)
+}
+
+// checkStrength returns the scheme that a commit's pack is owed, and whether it has it.
+func (s step) checkStrength(pack *blockpb.Pack, protection string) (*block.Scheme, error) {
+	var owed *block.Scheme
+	owe := func(scheme *block.Scheme) {
+		if owed == nil || scheme.GetParity() > owed.GetParity() {
+			owed = scheme
+		}
+	}
+	for _, b := range pack.Blocks {
+		owe(block.SchemeFor(s.header.Settings, protection, int(b.Size)))
+		// A whole copy that the namespace has will stay. A degraded one must give way to this pack,
+		// which then has to be as strong as the block was ever asked to be.
+		if row := s.blocks.get(s.rows, b.Sha256); row != nil && row.ParityAsked > owed.GetParity() {
+			if old := s.blocks.pack(s.rows, row.Pack).Pack; !s.stores.whole(old) {
+				owe(old.GetScheme())
+			}
+		}
+	}
+	weaker := pack.Scheme.Parity < owed.GetParity()
+	differs := pack.Scheme.Data != owed.GetData() || pack.Scheme.Parity != owed.GetParity()
+	// A gateway learns the settings with its lease, so an older lease may have followed older ones.
+	if weaker || differs && pack.Id.Lease < s.header.SettingsIndex {
+		return owed, fmt.Errorf("a pack is %s and should be %s", block.FormatScheme(pack.Scheme), block.FormatScheme(owed))
+	}
+	return owed, nil
+}
+
+// checkLease goes by the lease in the shards' own names, since that is the one that rule 5 erases by.
+func (s step) checkLease(id *blockpb.PackId, spentBytes uint64) error {
+	lease := s.leases.open[id.Lease]
+	switch {
+	case lease == nil || lease.Transaction != nil:
+		return errors.New("their lease has ended")
+	case spentBytes > stagedBytes(lease):
+		return errors.New("they exceed their lease's budget")
+	case s.rows.Get(packKey(id), &pb.Pack{}):
+		return errors.New("a pack's name has been used before")
+	}
+	return nil
+}
+
+func (s step) checkReceipts(pack *blockpb.Pack) error {
+	if len(pack.Shards) != block.Width(pack.Scheme) {
+		return fmt.Errorf("a pack has %d of its %d shards", len(pack.Shards), block.Width(pack.Scheme))
+	}
+	zoneLimit := block.ZoneLimit(pack.Scheme, s.stores.byZone)
+	for i, shard := range pack.Shards {
+		if err := s.stores.checkReceipt(shard, pack.Shards[:i], zoneLimit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkReceipt reports why a shard cannot join some others of its pack.
+func (s *stores) checkReceipt(shard *blockpb.Shard, others []*blockpb.Shard, zoneLimit int) error {
+	store := s.byNode[shard.Node]
+	switch {
+	case store == nil || store.Absent:
+		return fmt.Errorf("node %d is not known as a store", shard.Node)
+	case store.Incarnation != shard.Incarnation:
+		return fmt.Errorf("node %d is at incarnation %d, not %d", shard.Node, store.Incarnation, shard.Incarnation)
+	case store.Down:
+		return fmt.Errorf("node %d is down", shard.Node)
+	case store.Draining:
+		return fmt.Errorf("node %d is being emptied", shard.Node)
+	}
+	inZone := 1
+	for _, other := range others {
+		neighbour := s.byNode[other.Node]
+		// A disk that is gone takes no room in its zone or machine. But a pack names each node once, until that place is filled too.
+		if s.gone(other) && other.Node != shard.Node {
+			continue
+		}
+		if sameMachine(store, neighbour) {
+			return fmt.Errorf("node %d has two shards of a pack, or its machine has", shard.Node)
+		}
+		if neighbour.Zone == store.Zone {
+			inZone++
+		}
+	}
+	if inZone > zoneLimit {
+		return fmt.Errorf("zone %s has more than %d shards of a pack", store.Zone, zoneLimit)
+	}
+	return nil
+}
+
+// checkPacks makes sure that packs are well formed, and are distinct.
+func (s step) checkPacks(packs []*blockpb.Pack) error {
+	ids := map[packName]bool{}
+	for _, pack := range packs {
+		id := nameOf(pack.GetId())
+		if ids[id] || !wellFormed(pack) || pack.Size > s.header.Settings.GetBlockSize() {
+			return errs.New(errs.Invalid, "malformed pack")
+		}
+		ids[id] = true
+	}
+	return nil
+}
+
+func wellFormed(pack *blockpb.Pack) bool {
+	if pack.GetId() == nil || !block.ValidScheme(pack.Scheme) || slices.ContainsFunc(pack.Blocks, malformed) {
+		return false
+	}
+	size := uint64(0)
+	for _, b := range pack.Blocks {
+		size += uint64(b.Size)
+	}
+	fresh := !slices.ContainsFunc(pack.Shards, func(shard *blockpb.Shard) bool { return shard.GetReplacement() != nil || shard.GetFaulty() })
+	return fresh && wellNamed(pack.Id, pack.Shards) && size > 0 && size == uint64(pack.Size)
+}
+
+// wellNamed reports whether each shard has a name of its own, which leads back to the ID. A shard whose name led to
+// another would be judged to have no row, and erased (rule 5).
+func wellNamed(id *blockpb.PackId, shards []*blockpb.Shard) bool {
+	var sent [block.MaxSends]bool
+	for _, shard := range shards {
+		if shard.GetSend() >= block.MaxSends || sent[shard.GetSend()] {
+			return false
+		}
+		sent[shard.GetSend()] = true
+	}
+	return id.GetNumber() <= math.MaxUint64/block.MaxSends
+}
+
+func malformed(b *blockpb.Block) bool { return len(b.GetSha256()) != sha256.Size || b.GetSize() == 0 }

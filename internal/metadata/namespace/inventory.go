@@ -1,0 +1,119 @@
+package namespace
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	// A page is a millisecond or two of a leader's time, and less of any store's.
+	packsPerInventoryPage = 256
+	// Reading a pack by its ID costs as much as scanning this many.
+	packsPerLookup = 8
+
+	// The first byte of a page's `from` says how the check goes. A pack's place in a layout, or its ID, follows.
+	byTable, byLayouts = 't', 'l'
+)
+
+// takeInventory lists what stores should have. After a crash a store's disk may be older than it looks (rule 8), and a
+// receipt from before it can enter for as long as a lease from before it is open.
+func takeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
+	stores, oldestLease := loadStores(rows), uint64(never)
+	for _, lease := range OpenLeases(rows) {
+		if lease.Transaction == nil {
+			oldestLease = min(oldestLease, lease.Id)
+		}
+	}
+	page, inventories := &pb.Inventories{}, map[uint32]*pb.Inventory{}
+	for _, node := range slices.Sorted(maps.Keys(stores.byNode)) {
+		store := stores.byNode[node]
+		inventory := &pb.Inventory{Node: node, Incarnation: store.Incarnation, CrashIndex: store.CrashIndex, Final: oldestLease > store.CrashIndex}
+		due := store.CrashIndex != 0 && (inventory.Final || q.GetChecked()[node] != store.CrashIndex)
+		if store.Absent || store.Down || !due && (!q.GetAll() || store.Layouts == 0) {
+			continue
+		}
+		if page.Stores = append(page.Stores, inventory); store.Layouts > 0 {
+			inventories[node] = inventory
+		}
+	}
+	if len(inventories) == 0 {
+		return page
+	}
+	asked := func(shard *blockpb.Shard) bool { return inventories[shard.Node] != nil && !stores.lost(shard) }
+	list := func(pack *blockpb.Pack) {
+		for _, shard := range pack.GetShards() {
+			if asked(shard) {
+				inventories[shard.Node].Names = block.NameOf(rows.Group(), pack, shard).Append(inventories[shard.Node].Names)
+			}
+		}
+	}
+	from := q.GetFrom()
+	if len(from) == 0 {
+		from = []byte{cheaperWay(rows, asked)}
+	}
+	if from[0] == byLayouts {
+		page.Next = pageByLayouts(rows, from[1:], asked, list)
+	} else {
+		page.Next = pageByTable(rows, from[1:], list)
+	}
+	return page
+}
+
+func cheaperWay(rows *tables.Reader, asked func(*blockpb.Shard) bool) byte {
+	var all, wanted uint64
+	for l := range layouts(rows, nil) {
+		if all += l.Packs; l.names(asked) {
+			wanted += l.Packs
+		}
+	}
+	if wanted*packsPerLookup < all {
+		return byLayouts
+	}
+	return byTable
+}
+
+func pageByTable(rows *tables.Reader, from []byte, visit func(*blockpb.Pack)) (next []byte) {
+	cursor := rows.Scan(textKey(tablePacks, from), tables.After(tableKey(tablePacks)))
+	defer cursor.Close()
+	for seen := 0; cursor.Valid(); cursor.Next() {
+		if seen++; seen > 2*packsPerInventoryPage {
+			return textKey(byTable, cursor.Key()[1:])
+		}
+		row := &pb.Pack{}
+		cursor.Read(row)
+		visit(row.Pack)
+	}
+	return nil
+}
+
+// pageByLayouts merges the layouts' packs. Repair moves packs between layouts, so a check that took one layout after
+// another could miss some. A pack's lane and ID never change.
+func pageByLayouts(rows *tables.Reader, from []byte, asked func(*blockpb.Shard) bool, visit func(*blockpb.Pack)) (next []byte) {
+	var first [][]byte
+	for l := range layouts(rows, nil) {
+		if !l.names(asked) {
+			continue
+		}
+		for key := range l.members(rows, slices.Concat(l.prefix[1:], from)) {
+			place := key[len(l.prefix)-1:]
+			at, _ := slices.BinarySearchFunc(first, place, bytes.Compare)
+			if at > packsPerInventoryPage {
+				break
+			}
+			first = slices.Insert(first[:min(len(first), packsPerInventoryPage)], at, bytes.Clone(place))
+		}
+	}
+	if len(first) > packsPerInventoryPage {
+		first, next = first[:packsPerInventoryPage], textKey(byLayouts, first[packsPerInventoryPage])
+	}
+	for _, place := range first {
+		visit(readPack(rows, packOfKey(place)).Pack)
+	}
+	return next
+}

@@ -1,0 +1,178 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// A pack's layout is its scheme and the set of disks that it lies on, with any marks of faults. Packs of one layout are in the
+// same danger, and copysets keep layouts few. So the loss of a node is judged a layout at a time, and only packs in need are read.
+
+// packIDBytes is the length of a pack's ID in a key.
+const packIDBytes = 3 * 8
+
+// layoutKey is varints: the scheme, and then each disk's node and its incarnation, doubled, plus 1 if the shard is faulty.
+func layoutKey(pack *blockpb.Pack) []byte {
+	var room [usualShards]*blockpb.Shard
+	shards := append(room[:0], pack.GetShards()...)
+	slices.SortFunc(shards, func(a, b *blockpb.Shard) int {
+		return cmp.Or(cmp.Compare(a.GetNode(), b.GetNode()), cmp.Compare(a.GetIncarnation(), b.GetIncarnation()))
+	})
+	key := append(make([]byte, 0, 4+3*len(shards)+packIDBytes), tableLayouts)
+	key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(pack.GetScheme().GetData())), uint64(pack.GetScheme().GetParity()))
+	for _, shard := range shards {
+		disk := 2 * uint64(shard.GetIncarnation())
+		if shard.GetFaulty() {
+			disk++
+		}
+		key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(shard.GetNode())), disk)
+	}
+	return key
+}
+
+// memberKey turns a layout's key, in place, into that of one of its packs. A lane's packs lie together, since one store rebuilds them.
+func memberKey(layoutKey []byte, id *blockpb.PackId) []byte {
+	layoutKey[0] = tableMembers
+	key := append(layoutKey, byte(block.Lane(id)))
+	for _, number := range [...]uint64{id.GetLease(), id.GetWriter(), id.GetNumber()} {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// addToLayout follows the writing of a pack's row with new shards, or new marks on them.
+func (s step) addToLayout(pack *blockpb.Pack) {
+	key, row := layoutKey(pack), &pb.Layout{}
+	if !s.rows.Get(key, row) {
+		s.countLayout(pack, 1)
+	}
+	row.Packs++
+	row.ShardBytes += uint64(block.ShardBytes(pack.Scheme, int(pack.Size)))
+	s.batch.Put(key, row)
+	s.batch.Put(memberKey(key, pack.Id), &pb.Mark{})
+}
+
+// removeFromLayout takes the pack as it was when it was added.
+func (s step) removeFromLayout(pack *blockpb.Pack) {
+	key, row := layoutKey(pack), &pb.Layout{}
+	if !s.rows.Get(key, row) {
+		s.rows.Fail(fmt.Errorf("the layout of pack %v has no row", pack.Id))
+		return
+	}
+	row.ShardBytes -= uint64(block.ShardBytes(pack.Scheme, int(pack.Size)))
+	if row.Packs--; row.Packs > 0 {
+		s.batch.Put(key, row)
+	} else {
+		s.batch.Delete(key)
+		s.countLayout(pack, -1)
+	}
+	s.batch.Delete(memberKey(key, pack.Id))
+}
+
+func (s step) countLayout(pack *blockpb.Pack, change int64) {
+	for _, shard := range pack.Shards {
+		store := s.stores.byNode[shard.GetNode()]
+		if store == nil {
+			s.rows.Fail(fmt.Errorf("pack %v lies on a node that the log does not know", pack.Id))
+			return
+		}
+		store.Layouts, store.Used = store.Layouts+change, true
+		s.putStore(store)
+	}
+}
+
+// layout is a row of that table.
+type layout struct {
+	pb.Layout
+	// sample stands for any of its packs. It has a scheme, and shards without names and in no useful order.
+	sample blockpb.Pack
+	// prefix is what the keys of its packs begin with.
+	prefix []byte
+	room   []*blockpb.Shard
+}
+
+// layouts yields them in order, from the one that a member's key names, or from the first. Each is valid until the next.
+func layouts(rows *tables.Reader, from []byte) iter.Seq[*layout] {
+	return func(yield func(*layout) bool) {
+		cursor := rows.Scan(textKey(tableLayouts, from[:max(0, len(from)-1-packIDBytes)]), tables.After(tableKey(tableLayouts)))
+		defer cursor.Close()
+		for l := (&layout{sample: blockpb.Pack{Scheme: &block.Scheme{}}}); cursor.Valid(); cursor.Next() {
+			l.Packs, l.ShardBytes = 0, 0
+			if cursor.Read(&l.Layout); !l.parse(cursor.Key()[1:]) {
+				rows.Fail(fmt.Errorf("the layout %x is malformed", cursor.Key()))
+			}
+			if rows.Err() != nil || !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+func (l *layout) parse(key []byte) (sound bool) {
+	l.prefix, sound = append(append(l.prefix[:0], tableMembers), key...), true
+	next := func() uint64 {
+		number, length := binary.Uvarint(key)
+		key, sound = key[max(0, length):], sound && length > 0
+		return number
+	}
+	l.sample.Id, l.sample.Scheme.Data, l.sample.Scheme.Parity = nil, uint32(next()), uint32(next())
+	width := 0
+	for ; sound && len(key) > 0; width++ {
+		if width == len(l.room) {
+			l.room = append(l.room, &blockpb.Shard{})
+		}
+		node, disk := next(), next()
+		l.room[width].Node, l.room[width].Incarnation, l.room[width].Faulty = uint32(node), uint32(disk/2), disk%2 == 1
+	}
+	l.sample.Shards = l.room[:width]
+	return sound && block.ValidScheme(l.sample.Scheme) && width == block.Width(l.sample.Scheme)
+}
+
+// members yields the keys of the layout's packs, without their table, from one such on. Each is valid until the next.
+func (l *layout) members(rows *tables.Reader, from []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		lower := l.prefix
+		if bytes.HasPrefix(from, l.prefix[1:]) {
+			lower = textKey(tableMembers, from)
+		}
+		cursor := rows.Scan(lower, tables.After(l.prefix))
+		defer cursor.Close()
+		for cursor.Valid() && yield(memberOf(rows, cursor.Key(), l.prefix)) {
+			cursor.Next()
+		}
+	}
+}
+
+func memberOf(rows *tables.Reader, key, prefix []byte) []byte {
+	if len(key) != len(prefix)+1+packIDBytes {
+		rows.Fail(fmt.Errorf("the key %x of a layout's pack is malformed", key))
+		return make([]byte, len(prefix)+packIDBytes)
+	}
+	return key[1:]
+}
+
+// oldest returns the least ID among the layout's packs.
+func (l *layout) oldest(rows *tables.Reader) (least *blockpb.PackId) {
+	for lane := range byte(block.Lanes) {
+		for key := range l.members(rows, append(slices.Clone(l.prefix[1:]), lane)) {
+			if id := packOfKey(key); least == nil || comparePacks(id, least) < 0 {
+				least = id
+			}
+			break
+		}
+	}
+	return least
+}
+
+func (l *layout) names(such func(*blockpb.Shard) bool) bool {
+	return slices.ContainsFunc(l.sample.Shards, such)
+}

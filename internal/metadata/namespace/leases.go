@@ -1,0 +1,135 @@
+package namespace
+
+import (
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	maxOpenLeases = 16384
+	// Transactions cannot take the last leases, which publishes and upkeep need.
+	leasesKept = 2048
+	// MaxEndings bounds the leases that end beside one command.
+	MaxEndings = 64
+	fewLeases  = 256
+)
+
+// leases are the open ones. A lease that is not here has ended, or was never opened; either way no
+// pack written under it can enter the state.
+type leases struct {
+	open    map[uint64]*pb.Lease
+	changed map[uint64]struct{}
+}
+
+func loadLeases(rows *tables.Reader) leases {
+	l := leases{open: map[uint64]*pb.Lease{}, changed: map[uint64]struct{}{}}
+	for _, lease := range OpenLeases(rows) {
+		l.open[lease.Id] = lease
+	}
+	return l
+}
+
+// OpenLeases reads the leases that have not ended.
+func OpenLeases(rows *tables.Reader) []*pb.Lease {
+	var open []*pb.Lease
+	cursor := rows.ScanPrefix(tableKey(tableLeases))
+	defer cursor.Close()
+	for ; cursor.Valid(); cursor.Next() {
+		lease := &pb.Lease{}
+		cursor.Read(lease)
+		open = append(open, lease)
+	}
+	return open
+}
+
+func (l leases) save(batch *tables.Batch) {
+	for id := range l.changed {
+		if lease := l.open[id]; lease != nil {
+			batch.Put(numberKey(tableLeases, id), lease)
+		} else {
+			batch.Delete(numberKey(tableLeases, id))
+		}
+	}
+	clear(l.changed)
+}
+
+func (l leases) renew(lease *pb.Lease, nowMs uint64) {
+	lease.RenewedMs = nowMs
+	lease.Renewals++
+	l.open[lease.Id] = lease
+	l.changed[lease.Id] = struct{}{}
+}
+
+func (l leases) end(id uint64) {
+	delete(l.open, id)
+	l.changed[id] = struct{}{}
+}
+
+// dueMs returns a logged time before which no lease falls idle. It is asked after every batch, so it does not go through many.
+func (l leases) dueMs() uint64 {
+	if len(l.open) > fewLeases {
+		return 0
+	}
+	due := uint64(never)
+	for _, lease := range l.open {
+		due = min(due, later(lease.RenewedMs, lease.LifeMs))
+	}
+	return due
+}
+
+// tendLeases applies what rides with a command.
+func (s step) tendLeases(command *pb.Command, result *pb.Result) {
+	if s.header.SealIndex != 0 {
+		return
+	}
+	for _, end := range command.AlsoEnd[:min(len(command.AlsoEnd), MaxEndings)] {
+		s.endLease(end)
+	}
+	// A lease's ID is its entry's index, so an entry opens one at most.
+	if _, opened := s.leases.changed[s.index]; command.AlsoReserve != nil && !opened {
+		result.Reserved = s.reserve(command.AlsoReserve)
+	}
+}
+
+func (s step) reserve(r *pb.Reserve) *pb.Result {
+	lease := s.leases.open[r.GetLease()]
+	switch {
+	case r.GetLease() != 0 && (lease == nil || lease.Transaction != nil):
+		return failed(errs.New(errs.Unavailable, "the upload's lease has ended; nothing was applied"))
+	case lease == nil && len(s.leases.open) >= maxOpenLeases:
+		return failed(errTooManyLeases())
+	case lease == nil:
+		lease = &pb.Lease{Id: s.index, LifeMs: r.GetLifeMs(), Upkeep: r.GetUpkeep(), Own: r.GetOwn(), ForTransaction: s.leaseOf(r.GetTransaction())}
+	}
+	budgetBytes, freeBytes, err := s.grant(lease, r)
+	if err != nil {
+		return failed(err)
+	}
+	lease.BudgetBytes = budgetBytes
+	s.leases.renew(lease, s.header.LoggedMs)
+	return &pb.Result{Lease: lease.CloneVT(), Header: s.header.CloneVT(), FreeBytes: freeBytes}
+}
+
+func errTooManyLeases() error {
+	return errs.New(errs.Overloaded, "the namespace has %d open transactions and leases", maxOpenLeases)
+}
+
+// Idle reports whether a lease has gone unused for its whole life. One that the log is at work on is in use.
+func Idle(lease *pb.Lease, loggedMs uint64) bool {
+	t := lease.Transaction
+	return later(lease.RenewedMs, lease.LifeMs) <= loggedMs && len(t.GetJobs()) == 0 && t.GetCommit() == nil
+}
+
+func (s step) endLease(end *pb.EndLease) *pb.Result {
+	lease := s.leases.open[end.GetLease()]
+	switch {
+	case lease == nil || end.RenewalsSeen != nil && *end.RenewalsSeen != lease.Renewals:
+	case lease.Transaction == nil:
+		s.leases.end(lease.Id)
+		s.garbage.Ended = append(s.garbage.Ended, lease.Id)
+	case Idle(lease, s.header.LoggedMs):
+		s.discard(lease, nil)
+	}
+	return &pb.Result{}
+}

@@ -1,0 +1,325 @@
+// Package namespace is the state machine of one namespace: its tree at every version, its transactions,
+// its blocks and packs, its leases, the gate between them, and the collection of what nothing needs.
+//
+// Every fact about a block's life is decided here, in the order of one log. The package has no clock,
+// network or goroutine: entries come in, rows and results go out, and every replica reaches the same
+// state. A command checks all that it needs before it writes anything, so it applies whole or not at all.
+// No entry does unbounded work: what is larger is done a piece at a time, by Advance.
+package namespace
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// EntryFormat is the newest format of log entry that this code can apply.
+const EntryFormat = 9
+
+// pieceWork is how much, by tables.Reader.Work, one piece of large work may do: about 10 ms of it.
+const pieceWork = 4000
+
+// Machine applies a namespace's log. It keeps in memory the few rows that every commit consults.
+type Machine struct {
+	header   *pb.Header
+	leases   leases
+	stores   stores
+	pins     pins
+	outcomes outcomes
+	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
+	pieceWork int
+	garbage   Garbage
+	// touched has a *blockRows between entries, which an idle namespace loses to the garbage collector.
+	touched sync.Pool
+	// unsaved is empty between entries.
+	unsaved pb.History
+}
+
+// Seed writes the rows that a namespace starts with.
+func Seed(batch *tables.Batch, settings *varvepb.Settings) {
+	batch.Put(tableKey(tableHeader), &pb.Header{Settings: settings})
+}
+
+// Open resumes from a namespace's rows.
+func Open(rows *tables.Reader) (*Machine, error) {
+	m := &Machine{header: readHeader(rows), leases: loadLeases(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
+	m.touched.New = func() any { return &blockRows{} }
+	m.outcomes = loadOutcomes(rows)
+	return m, rows.Err()
+}
+
+func readHeader(rows *tables.Reader) *pb.Header {
+	header := &pb.Header{}
+	if !rows.Get(tableKey(tableHeader), header) {
+		rows.Fail(errors.New("the namespace has no header"))
+	}
+	return header
+}
+
+// Progress is what a leader needs to know of the state to prepare its next entries.
+type Progress struct {
+	LoggedMs, NodesEpoch, Head uint64
+	// No lease falls idle before logged time LeasesDueMs.
+	LeasesDueMs uint64
+	// Applied is the last entry, and Clock the one that stamped it. OtherClockIndex is the last that another stamped.
+	Applied, Clock, OtherClockIndex uint64
+	// StoredBytes of PackBytes are live.
+	StoredBytes, PackBytes uint64
+	// Urgent says that a client waits for Advance. Collection has nothing to do before logged time DueMs, and until
+	// AdvanceMs it may wait for some entry to do it on the side.
+	Urgent           bool
+	DueMs, AdvanceMs uint64
+	// Mending says that a commit waits for the packs that a Survey names to be rewritten, and gives up after some Advances.
+	Mending bool
+
+	// Packs may be in need, which Inspect finds, while TroubleIndex is above MendedIndex or there are FaultyPacks.
+	TroubleIndex, MendedIndex, FaultyPacks uint64
+	// CrashIndex is the entry that told of the newest crash of a store that is up and has not been Checked, or 0.
+	CrashIndex uint64
+	// RecodableBytes wait to be re-coded, and a Survey finds them. They lie in RecodablePackBytes. Both are 0 while
+	// the settings or the zones rule that out.
+	RecodableBytes, RecodablePackBytes uint64
+	// Raising says that blocks may be weaker than the settings ask, and a Survey finds them.
+	Raising bool
+}
+
+// TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
+const TidyShare = 64
+
+// NeedsUpkeep reports whether upkeep or repair has any reason to look at the namespace.
+func (p Progress) NeedsUpkeep() bool {
+	return p.Mending || p.Raising || p.RecodableBytes > 0 || p.PackBytes-p.StoredBytes > p.PackBytes/TidyShare ||
+		p.TroubleIndex > p.MendedIndex || p.FaultyPacks > 0 || p.CrashIndex != 0
+}
+
+// Progress must not be called during Apply.
+func (m *Machine) Progress() Progress {
+	h := m.header
+	p := Progress{
+		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
+		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
+		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex,
+	}
+	if h.SealIndex == 0 {
+		p.LeasesDueMs = m.leases.dueMs()
+		p.Mending = len(h.StagedCommit.GetMend()) > 0
+		p.DueMs, p.AdvanceMs = collectionTimes(h)
+		p.Urgent = len(h.Working) > 0 || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && (h.StagedCommit != nil || len(h.Committing) > 0)
+		p.Raising = h.RaisedIndex != 0
+		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
+		if h.RecodableBytes > 0 && recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
+			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
+		}
+	}
+	return p
+}
+
+// step is the application of one entry.
+type step struct {
+	*Machine
+	batch  *tables.Batch
+	rows   *tables.Reader
+	blocks *blockRows
+	index  uint64
+	unixMs int64
+	// halvings makes this step's pieces smaller.
+	halvings int
+}
+
+// Decoded is an Entry that is ready to be applied, once.
+type Decoded struct {
+	entry                pb.Entry
+	command              pb.Command
+	entryErr, commandErr error
+}
+
+// Decode needs no state, so any goroutine may do it ahead of time.
+func Decode(data []byte) *Decoded {
+	d := &Decoded{}
+	if d.entryErr = d.entry.UnmarshalVT(data); d.entryErr == nil {
+		d.commandErr, d.entry.Command = d.command.UnmarshalVT(d.entry.Command), nil
+	}
+	return d
+}
+
+// Apply runs the Entry at an index of the log.
+func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
+	return m.ApplyDecoded(batch, index, Decode(data))
+}
+
+// ApplyDecoded is Apply for an entry that has been decoded.
+func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *pb.Result {
+	entry, command := &d.entry, &d.command
+	if d.entryErr != nil || entry.Format != EntryFormat {
+		// To skip an entry that another replica can read would make the two differ.
+		batch.Fail(fmt.Errorf("entry %d has format %d, and this build reads %d", index, entry.Format, EntryFormat))
+		return nil
+	}
+	if d.commandErr != nil {
+		return failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
+	}
+	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs}
+	defer m.touched.Put(s.blocks)
+	defer s.blocks.reset()
+	s.passTime(entry)
+	s.header.Applied = index
+	started := s.budget().used()
+	var result *pb.Result
+	if command.Request != nil {
+		result = s.once(command)
+		s.dropUnusedSpill(command.GetCommitTransaction())
+	} else {
+		result = s.upkeep(command)
+	}
+	s.saveHistory()
+	s.tendLeases(command, result)
+	if result.Error != nil {
+		s.garbage.Early = append(s.garbage.Early, command.GetCommit().GetPacks()...)
+	}
+	// A swap is long enough as it is, and makes nothing to collect.
+	if command.GetAdvance() == nil && command.GetSwap() == nil {
+		s.payDebt(s.budget().used() - started)
+	}
+	s.saveBlocks()
+	s.outcomes.save(batch, index)
+	if result.Outcome != nil {
+		result.Outcome.LoggedMs = s.header.LoggedMs
+	}
+	return result
+}
+
+// Finish writes the rows that are kept in memory. Call it before each batch commits.
+func (m *Machine) Finish(batch *tables.Batch) {
+	batch.Put(tableKey(tableHeader), m.header)
+	m.leases.save(batch)
+}
+
+// serve runs a client's request.
+func (s step) serve(command *pb.Command) *pb.Result {
+	switch op := command.Op.(type) {
+	case *pb.Command_Commit:
+		return s.commit(op.Commit)
+	case *pb.Command_Begin:
+		return s.begin(op.Begin)
+	case *pb.Command_CommitTransaction:
+		return s.commitTransaction(op.CommitTransaction, command.Request)
+	case *pb.Command_Abort:
+		return s.abort(op.Abort)
+	case *pb.Command_CreateSnapshot:
+		return s.createSnapshot(op.CreateSnapshot)
+	case *pb.Command_DeleteSnapshot:
+		return s.deleteSnapshot(op.DeleteSnapshot)
+	case *pb.Command_Configure:
+		return s.configure(op.Configure)
+	case *pb.Command_Settle:
+		return failed(errs.New(errs.Unavailable, "the request had not reached the log, and is now cancelled; nothing was applied"))
+	}
+	return failed(errs.New(errs.Invalid, "that command takes no request ID"))
+}
+
+// upkeep runs a command that does no harm if it is repeated.
+func (s step) upkeep(command *pb.Command) *pb.Result {
+	if s.header.SealIndex != 0 && command.GetSeal() == nil {
+		return failed(errSealed())
+	}
+	switch op := command.Op.(type) {
+	case *pb.Command_Reserve:
+		return s.reserve(op.Reserve)
+	case *pb.Command_EndLease:
+		return s.endLease(op.EndLease)
+	case *pb.Command_Begin:
+		return s.begin(op.Begin)
+	case *pb.Command_Renew:
+		return s.renewTransaction(op.Renew)
+	case *pb.Command_Abort:
+		return s.abort(op.Abort)
+	case *pb.Command_Advance:
+		return s.advance()
+	case *pb.Command_Swap:
+		return s.swap(op.Swap)
+	case *pb.Command_Repair:
+		return s.repair(op.Repair)
+	case *pb.Command_Report:
+		return s.report(op.Report.GetNames())
+	case *pb.Command_Mended:
+		return s.mended(op.Mended)
+	case *pb.Command_Raised:
+		return s.raised(op.Raised)
+	case *pb.Command_Checked:
+		return s.checked(op.Checked)
+	case *pb.Command_TellStores:
+		return s.tellStores(op.TellStores)
+	case *pb.Command_Batch:
+		return s.commitBatch(op.Batch)
+	case *pb.Command_Seal:
+		return s.seal(op.Seal.GetIfEmpty())
+	}
+	return failed(errs.New(errs.Invalid, "that command needs a request ID"))
+}
+
+// advance gives each kind of large work one piece, so that none starves another.
+func (s step) advance() *pb.Result {
+	s.work()
+	s.advanceStagedCommit()
+	s.collect()
+	return &pb.Result{More: s.header.Behind}
+}
+
+// budget is the work that is left for one piece. A row is never split, so a piece may overrun by one.
+type budget struct {
+	rows   *tables.Reader
+	blocks *blockRows
+	until  int
+}
+
+func (s step) budget() budget {
+	b := budget{rows: s.rows, blocks: s.blocks}
+	b.until = b.used() + max(1, s.pieceWork>>s.halvings)
+	return b
+}
+
+// used counts in what it will cost to save the block rows.
+func (b budget) used() int { return b.rows.Work() + 4*len(b.blocks.touched) }
+
+func (b budget) spent() bool { return b.used() >= b.until }
+
+// seal makes the namespace refuse everything from now on, which is what lets the root delete it (rule 5).
+func (s step) seal(ifEmpty bool) *pb.Result {
+	if s.header.SealIndex == 0 {
+		transactions := 0
+		for _, lease := range s.leases.open {
+			if t := lease.Transaction; t != nil && t.Kind != pb.Transaction_KIND_READ_ONLY && t.Upload == nil {
+				transactions++
+			}
+		}
+		if s.header.Snapshots > 0 || transactions > 0 {
+			return failed(errs.New(errs.Conflict, "the namespace still has snapshots (%d) or branches and open transactions (%d); remove or abort them first",
+				s.header.Snapshots, transactions))
+		}
+		if ifEmpty && s.header.Files > 0 {
+			return failed(errs.New(errs.Conflict, "the namespace still has files (%d)", s.header.Files))
+		}
+		s.header.SealIndex = s.index
+	}
+	return &pb.Result{Header: s.header.CloneVT()}
+}
+
+func errSealed() *errs.Error {
+	err := errs.New(errs.NotFound, "the namespace has been deleted")
+	err.StaleRequest = true
+	return err
+}
+
+func failed(err error) *pb.Result { return &pb.Result{Error: errs.From(err, errs.Invalid)} }
+
+func succeeded(version uint64) *pb.Result {
+	return &pb.Result{Outcome: &varvepb.Outcome{Version: version}}
+}
+
+// marked reports whether there is a Mark.
+func marked(rows *tables.Reader, key []byte) bool { return rows.Get(key, &pb.Mark{}) }

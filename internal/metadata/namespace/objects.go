@@ -1,0 +1,219 @@
+package namespace
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// This file and uploads.go hold what only the S3 door asks of a namespace.
+
+const (
+	maxPageObjects = 1000
+	// emptyMD5 is the one MD5 that is known without reading anything.
+	emptyMD5 = "d41d8cd98f00b204e9800998ecf8427e"
+)
+
+// isMarker reports whether a path is a folder marker's: an empty object, such as "a/b/", by which S3 tools make a folder
+// exist. It is copied and deleted with its folder, and is no file to any other door.
+func isMarker(path string) bool { return strings.HasSuffix(path, "/") }
+
+// CheckKey reports why key can name neither a file nor a folder marker.
+func CheckKey(key string) error {
+	if isMarker(key) {
+		return cmp.Or(names.CheckPrefix(key), names.CheckFolder(key))
+	}
+	return names.CheckPath(key)
+}
+
+// CheckLogged is CheckChange for a change as the log has it.
+func CheckLogged(c *pb.Change) error {
+	change := c.GetChange()
+	switch {
+	case c.GetReuse() != pb.Reuse_REUSE_HINT && change.GetPut() == nil:
+		return errs.New(errs.Invalid, "only a put reuses blocks")
+	case c.GetObject() == nil || !isMarker(change.GetPath()) || change.Recursive:
+		return CheckChange(change)
+	case len(c.Blocks) > 0 || change.GetPut() == nil && change.GetDelete() == nil:
+		return errs.New(errs.Invalid, "%q is a folder marker, which is empty", change.Path)
+	}
+	file := change.CloneVT()
+	file.Path = strings.TrimSuffix(change.Path, "/")
+	return cmp.Or(CheckKey(change.Path), CheckChange(file))
+}
+
+// checkEtag is checkCondition by contents. An empty etag asks nothing.
+func (p *plan) checkEtag(path, want string) {
+	if want == "" {
+		return
+	}
+	if file := p.base.file(path); file == nil || etag(file) != want {
+		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: publicVersion(file)})
+	}
+}
+
+// gateReuse is the gate for a put whose blocks another file has.
+func (s step) gateReuse(change *pb.Change, inTransaction bool) *pb.Result {
+	gone := func(b *blockpb.Block) bool { return s.blocks.get(s.rows, b.Sha256).GetSize() != b.Size }
+	degraded := func(b *blockpb.Block) bool {
+		return !s.stores.whole(readPack(s.rows, s.blocks.get(s.rows, b.Sha256).Pack).Pack)
+	}
+	switch path := change.Change.Path; {
+	case slices.ContainsFunc(change.Blocks, gone):
+		err := errs.New(errs.Unavailable, "the source of %q is gone; nothing was applied", path)
+		err.SendBytes = true
+		return failed(err)
+	case s.knownLost(&pb.File{Blocks: change.Blocks}):
+		return failed(errs.New(errs.Damaged, "the source of %q has lost more than its protection covers; nothing was applied", path))
+	case change.Reuse == pb.Reuse_REUSE_STAGED && !inTransaction && slices.ContainsFunc(change.Blocks, degraded):
+		// Only a transaction can wait for its packs to be mended, and this answer has the gateway make one.
+		return &pb.Result{TooLarge: true, Error: errs.New(errs.Unavailable, "%q has to be mended first; nothing was applied", path)}
+	}
+	return nil
+}
+
+// summary returns a file's ETag and checksum. The MD5 of one that came through another door is not known, so its ETag
+// has the form of a multipart object's, which clients do not take for an MD5.
+func summary(file *pb.File) *pb.Object {
+	switch o := file.Object; {
+	case o != nil:
+		return &pb.Object{Etag: o.Etag, ChecksumAlgorithm: o.ChecksumAlgorithm, Checksum: o.Checksum, Upload: o.Upload}
+	case file.Size == 0:
+		return &pb.Object{Etag: emptyMD5}
+	}
+	return &pb.Object{Etag: fmt.Sprintf("%s-%d", etag(file), len(file.Blocks))}
+}
+
+func addDetail(found *pb.Located, file *pb.File, detail pb.Detail) {
+	if detail == pb.Detail_DETAIL_FILE {
+		return
+	}
+	found.Object = summary(file)
+	found.Object.Headers = file.Object.GetHeaders()
+	if detail == pb.Detail_DETAIL_BLOCKS {
+		found.Object.Parts, found.Blocks = file.Object.GetParts(), file.Blocks
+	}
+}
+
+func listed(path string, file *pb.File) *pb.Listed {
+	return &pb.Listed{File: publicFile(path, file), Object: summary(file)}
+}
+
+// objectPage is a listing in the making. Its After is the last path that it has dealt with.
+type objectPage struct {
+	*pb.Listing
+	asked *pb.ListObjects
+	limit int
+}
+
+// add reports whether there was room.
+func (p objectPage) add(entry *pb.Listed) bool {
+	if p.More = len(p.Entries) == p.limit; !p.More {
+		p.Entries, p.After, p.AfterVersion = append(p.Entries, entry), entry.File.Path, 0
+		if p.asked.Versions {
+			p.AfterVersion = entry.File.Version
+		}
+	}
+	return !p.More
+}
+
+// RollUp returns the prefix that stands for a path in a listing, or "" if the path stands for itself.
+func RollUp(path, prefix, delimiter string) string {
+	rest, under := strings.CutPrefix(path, prefix)
+	if i := strings.Index(rest, delimiter); under && i >= 0 && delimiter != "" {
+		return path[:len(prefix)+i+len(delimiter)]
+	}
+	return ""
+}
+
+func (t tree) listObjects(q *pb.ListObjects) (*pb.Listing, error) {
+	if err := cmp.Or(names.CheckPrefix(q.GetPrefix()), names.CheckPrefix(q.GetAfter()), names.CheckPrefix(q.GetDelimiter())); err != nil {
+		return nil, err
+	}
+	page := objectPage{&pb.Listing{At: t.at, After: q.After, AfterVersion: q.AfterVersion}, q, min(max(1, int(q.Limit)), maxPageObjects)}
+	from := q.After
+	if folder := RollUp(q.After, q.Prefix, q.Delimiter); folder != "" && folder == q.After {
+		from = string(tables.After([]byte(folder)))
+	} else if q.AfterVersion == 0 {
+		from = pastPath(from)
+	}
+	w := t.walk(q.Prefix, from)
+	if q.Versions {
+		w.close()
+		w = t.walkAllPaths(q.Prefix, from)
+	}
+	defer w.close()
+	for path := w.peek(); path != "" && !page.More; path = w.peek() {
+		if page.More = t.rows.Work() > maxPageWork && page.After != q.After; !page.More {
+			page.visit(w, path)
+		}
+	}
+	return page.Listing, nil
+}
+
+// pastPath is beyond a path and its dead files, and before any other path, since none holds a NUL.
+func pastPath(path string) string { return path + "\x01" }
+
+// walkAllPaths also visits the paths that have only dead files.
+func (t tree) walkAllPaths(prefix, from string) *walk {
+	t.withTombstones = true
+	w := t.walk(prefix, from)
+	if w.dead == nil {
+		w.dead = t.rows.Scan(textKey(tableDeadFiles, prefix), tables.After(textKey(tableDeadFiles, prefix)))
+		w.dead.Seek(textKey(tableDeadFiles, max(prefix, from)))
+	}
+	return w
+}
+
+// visit lists what there is at the walk's next path, and moves the walk past it.
+func (p objectPage) visit(w *walk, path string) {
+	var first *pb.Listed
+	if p.asked.Versions {
+		first = w.versionUpTo(path, w.at)
+		w.skipTo(pastPath(path))
+	} else if file := w.take(path); file != nil {
+		first = listed(path, file)
+	}
+	switch folder := RollUp(path, p.asked.Prefix, p.asked.Delimiter); {
+	case first == nil && folder != path:
+		p.After, p.AfterVersion = path, 0
+	case first == nil:
+		// To go on after a deleted marker would be to pass over its folder.
+	case folder != "":
+		p.add(&pb.Listed{File: &varvepb.File{Path: folder}, RolledUp: true})
+		w.skipTo(string(tables.After([]byte(folder))))
+	case !p.asked.Versions:
+		p.add(first)
+	default:
+		entry := first
+		if first.Latest = true; path == p.asked.After {
+			entry = w.versionUpTo(path, min(w.at, p.asked.AfterVersion-1))
+		}
+		for entry != nil && p.add(entry) {
+			entry = w.versionUpTo(path, entry.File.Version-1)
+		}
+	}
+}
+
+// versionUpTo returns the last change to a path up to a version, or nil if no retained version shows it.
+func (t tree) versionUpTo(path string, version uint64) *pb.Listed {
+	if version == 0 || version < t.header.Oldest && version != t.at {
+		return nil
+	}
+	file, changed := treeAt(t.rows, t.header, version).lastChange(path)
+	switch {
+	case file != nil:
+		return listed(path, file)
+	case changed == 0 || changed <= t.header.Oldest:
+		return nil // It hides nothing that can be read.
+	}
+	return &pb.Listed{File: &varvepb.File{Path: path, Version: changed, ModifiedUnixMs: t.entry(changed).GetUnixMs()}, Deleted: true}
+}

@@ -1,0 +1,58 @@
+package namespace
+
+import pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+
+const (
+	// Collection's pieces are an eighth of the usual, so that commits wait a millisecond or two for one.
+	collectionHalvings = 3
+	// Collection that is due may wait for an eighth of the period of retention, within these bounds, or for so many commits.
+	leastWaitMs, mostWaitMs = 500, 2000
+	commitsPerCollection    = 32
+)
+
+// collect does a piece of each kind of collection.
+func (s step) collect() {
+	h, wasBehind := s.header, s.header.Behind
+	s.halvings = collectionHalvings
+	s.expire()
+	s.doCleanups()
+	s.forgetKeys(s.budget())
+	s.forgetFates(s.budget())
+	if h.Behind = collectionDueMs(h) <= h.LoggedMs; !h.Behind {
+		h.Debt = 0
+	}
+	if !wasBehind || !h.Behind {
+		h.CollectedMs, h.CollectedHead = h.LoggedMs, h.Head
+	}
+}
+
+// payDebt has collection ride in the entries that are sent anyway, now and then. It also keeps it up with any rate of
+// commits: while it is behind, each entry owes it twice the work that it did itself.
+func (s step) payDebt(work int) {
+	h, piece := s.header, uint64(max(1, s.pieceWork>>collectionHalvings))
+	switch {
+	case h.SealIndex != 0:
+	case h.Behind:
+		h.Debt = min(h.Debt+2*uint64(work), uint64(2*piecesPerEntry*s.pieceWork))
+		for h.Debt >= piece {
+			h.Debt -= piece
+			s.collect()
+		}
+	case h.Head < h.CollectedHead+commitsPerCollection && h.LoggedMs < later(h.CollectedMs, collectionWaitMs(h)/2):
+	case collectionDueMs(h) <= h.LoggedMs:
+		s.collect()
+	}
+}
+
+func collectionWaitMs(h *pb.Header) uint64 {
+	return min(max(h.Settings.GetKeepForMs()/8, leastWaitMs), mostWaitMs)
+}
+
+// collectionTimes returns from when collection has work, and from when that needs an entry of its own.
+func collectionTimes(h *pb.Header) (dueMs, advanceMs uint64) {
+	dueMs = max(collectionDueMs(h), h.CollectedMs)
+	if h.Behind {
+		return dueMs, dueMs
+	}
+	return dueMs, later(dueMs, collectionWaitMs(h))
+}

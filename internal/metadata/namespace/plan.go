@@ -1,0 +1,306 @@
+package namespace
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// maxPathsInError bounds an error, which the log keeps as an outcome.
+	maxPathsInError = 100
+	// editWork is about what an edit costs to carry out, beside its blocks.
+	editWork = 4
+	// A plan that must be carried out in one entry may be this many pieces' worth.
+	piecesPerEntry = 4
+	// Beyond this, even changes to single paths are refused. A few of the largest files reach it.
+	maxEntryWork = 10 * MaxFileBlocks
+)
+
+// errPlanFull says that a plan has no room for the rest of a change.
+var errPlanFull = errors.New("the plan is full")
+
+// plan is what changes would do to each path of a tree. It writes nothing.
+type plan struct {
+	step
+	// base is what the changes read and are made to.
+	base tree
+	// deferred leaves conditions on writes to be checked when the edits are committed.
+	deferred bool
+	edits    map[string]*edit
+	// changeID is that of the change being planned.
+	changeID []byte
+
+	started, room, promised int
+	// rest is where a recursive change that filled the plan goes on.
+	rest string
+
+	conflicts []*varvepb.PathVersion
+	// absent is the first source that was not there. A conflict is reported in its place, since the
+	// loser of a race to move a file meets both.
+	absent error
+}
+
+// edit takes a path from one file to another. Either may be nil.
+type edit struct {
+	before, after *pb.File
+	ifVersion     *uint64
+	changeID      []byte
+	// deletes is set if a change deletes `before`, and uploaded if the blocks of `after` came with it.
+	deletes, uploaded bool
+	restored          bool
+	conditional       bool
+}
+
+func (s step) newPlan(base tree, pieces int) *plan {
+	return &plan{step: s, base: base, edits: map[string]*edit{}, started: s.budget().used(), room: pieces * s.pieceWork}
+}
+
+func (p *plan) work() int { return p.budget().used() - p.started + p.promised }
+
+func (p *plan) paths() []string {
+	paths := make([]string, 0, len(p.edits))
+	for path := range p.edits {
+		paths = append(paths, path)
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// addAll plans whole changes. Only a recursive one can fill the plan.
+func (p *plan) addAll(changes []*pb.Change) error {
+	for _, change := range changes {
+		if err := p.add(change, ""); err != nil {
+			return err
+		}
+		if p.work() > maxEntryWork {
+			return errs.New(errs.Invalid, "the changes touch files with too many blocks for one request; split them")
+		}
+	}
+	return p.verdict()
+}
+
+// verdict returns why the changes cannot be made, once all are planned.
+func (p *plan) verdict() error {
+	if len(p.conflicts) > 0 {
+		return errConflict(p.header, "a condition failed", p.conflicts)
+	}
+	return p.absent
+}
+
+// add plans a change, or a recursive one from a path on.
+func (p *plan) add(c *pb.Change, from string) error {
+	change := c.Change
+	p.changeID = c.Id
+	p.checkEtag(change.Path, c.IfEtag)
+	if put := change.GetPut(); put != nil {
+		file := &pb.File{Blocks: c.Blocks, ContentType: put.ContentType, Metadata: metadataList(put.Metadata), Object: c.Object}
+		for _, b := range c.Blocks {
+			file.Size += uint64(b.Size)
+		}
+		return p.write(change.Path, file, change.IfVersion, c.Reuse != pb.Reuse_REUSE_COMMITTED)
+	}
+	source, err := p.sourceOf(change)
+	switch {
+	case err != nil:
+		return err
+	case change.GetRestore() != nil:
+		return p.restore(source, change.Path, from)
+	}
+	return p.eachSource(change, source, from)
+}
+
+// sourceOf returns the tree from which a change takes its files.
+func (p *plan) sourceOf(change *varvepb.Change) (tree, error) {
+	if sourceRef(change) == "" {
+		return p.base, nil
+	}
+	version, err := resolve(p.rows, p.header, sourceRef(change))
+	return treeAt(p.rows, p.header, version), err
+}
+
+// sourcePath returns the file or folder that a change other than a put reads.
+func sourcePath(change *varvepb.Change) string {
+	if from := change.GetCopy(); from != nil {
+		return from.From
+	}
+	return change.Path
+}
+
+// targetPath returns where a change writes what it makes of one file that it reads.
+func targetPath(change *varvepb.Change, source string) string {
+	return change.Path + strings.TrimPrefix(source, sourcePath(change))
+}
+
+// take plans a copy, a move or a deletion of one file.
+func (p *plan) take(change *varvepb.Change, path string, file *pb.File) error {
+	if change.GetCopy() != nil {
+		return p.copy(change, path, file)
+	}
+	p.checkCondition(path, file, change.IfVersion)
+	p.delete(path, file)
+	return nil
+}
+
+// eachSource takes the file that a change names, or for a recursive change every file under its folder.
+func (p *plan) eachSource(change *varvepb.Change, source tree, from string) error {
+	path, found := sourcePath(change), false
+	if change.Recursive {
+		w := source.walk(path, from)
+		defer w.close()
+		for next := w.peek(); next != ""; next = w.peek() {
+			if p.full(next, from) {
+				return errPlanFull
+			}
+			if file := w.take(next); file != nil {
+				found = true
+				if err := p.take(change, next, file); err != nil {
+					return err
+				}
+			}
+		}
+	} else if file := source.file(path); file != nil {
+		return p.take(change, path, file)
+	}
+	if !found && !change.GetDelete().GetMissingOk() && !change.GetCopy().GetMissingOk() {
+		p.checkCondition(change.Path, p.base.file(change.Path), change.IfVersion)
+		if p.absent == nil {
+			p.absent = errNoSuchPath(path)
+		}
+	}
+	return nil
+}
+
+// full reports whether to stop before a path. A piece always gets past the one that it starts at.
+func (p *plan) full(path, from string) bool {
+	p.rest = path
+	return p.work() >= p.room && path != from
+}
+
+func (p *plan) restore(source tree, folder, from string) (err error) {
+	// Finding the differences may cost more than a piece, and must not leave each piece room for only one.
+	first := true
+	compare(p.base, source, folder, from, func(path string, now, then *pb.File) bool {
+		if first {
+			first, p.room = false, p.room+p.work()
+		}
+		if err = errPlanFull; !p.full(path, from) {
+			err = p.restoreFile(path, now, then)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (p *plan) restoreFile(path string, now, then *pb.File) (err error) {
+	switch {
+	case sameContent(now, then):
+	case then == nil:
+		p.delete(path, now)
+	default:
+		if err = p.reuse(path, path, then, nil); err == nil {
+			p.edits[path].restored = true
+		}
+	}
+	return err
+}
+
+func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
+	to := targetPath(change, path)
+	if change.GetCopy().Move {
+		p.delete(path, file)
+	}
+	if to == "" {
+		return nil // The top folder has no marker.
+	}
+	if err := CheckKey(to); err != nil {
+		return err
+	}
+	return p.reuse(path, to, file, change.IfVersion)
+}
+
+// reuse writes a file that the namespace already has (rule 4). A transaction's own may be one that it uploaded.
+func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
+	if p.knownLost(file) {
+		err := errs.New(errs.Damaged, "%q has lost more than its protection covers; nothing was applied", from)
+		err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
+		return err
+	}
+	copied := &pb.File{Size: file.Size, Blocks: file.Blocks, ContentType: file.ContentType, Metadata: file.Metadata, Object: file.Object}
+	return p.write(to, copied, ifVersion, file.Birth == unborn)
+}
+
+func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded bool) error {
+	e := p.edits[path]
+	if e == nil {
+		e = &edit{}
+		if !p.deferred {
+			e.before = p.base.file(path)
+		}
+		p.edits[path] = e
+	}
+	if e.after != nil {
+		return errWrittenTwice(path)
+	}
+	e.after, e.uploaded, e.changeID = file, uploaded, p.changeID
+	if p.deferred {
+		e.ifVersion = ifVersion
+	} else {
+		p.checkCondition(path, e.before, ifVersion)
+	}
+	p.promised += editWork * (1 + len(file.Blocks))
+	return nil
+}
+
+func (p *plan) delete(path string, file *pb.File) {
+	if p.edits[path] == nil {
+		p.edits[path] = &edit{before: file}
+	}
+	p.edits[path].deletes = true
+	p.promised += editWork
+}
+
+// checkCondition takes an absent file to be at version 0.
+func (p *plan) checkCondition(path string, file *pb.File, ifVersion *uint64) {
+	if ifVersion != nil && *ifVersion != file.GetBirth() {
+		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: publicVersion(file)})
+	}
+}
+
+func publicVersion(file *pb.File) uint64 { return file.GetBirth() % unborn }
+
+func errConflict(h *pb.Header, what string, paths []*varvepb.PathVersion) *errs.Error {
+	state := "is absent, or not yet committed"
+	if paths[0].Version > 0 {
+		state = fmt.Sprintf("is at version %d", paths[0].Version)
+	}
+	if more := len(paths) - 1; more > 0 {
+		state += fmt.Sprintf(" (and %d more paths differ)", more)
+	}
+	err := errs.New(errs.Conflict, "%s: %q %s; nothing was applied", what, paths[0].Path, state)
+	err.Head = h.Head
+	err.Paths = paths[:min(len(paths), maxPathsInError)]
+	return err
+}
+
+func errWrittenTwice(path string) error {
+	return errs.New(errs.Invalid, "the commit writes %q twice", path)
+}
+
+func errNothingToCommit() error {
+	return errs.New(errs.NotFound, "none of the paths exists, so there was nothing to commit")
+}
+
+func errNoSuchPath(path string) *errs.Error {
+	err := errs.New(errs.NotFound, "there is nothing at %q", path)
+	err.Paths = []*varvepb.PathVersion{{Path: path}}
+	return err
+}
+
+// eachPath goes in order. A reader that stops early must have done the same work on every replica.
+func (p *plan) eachPath(yield func(string) bool) { slices.Values(p.paths())(yield) }

@@ -1,0 +1,266 @@
+package namespace
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// Bounds on one query.
+const (
+	placesPerPage    = 1024
+	defaultPageFiles = 1000
+	maxPageFiles     = 10_000
+	maxPageBlocks    = 20_000
+	maxPageWork      = 150_000
+	maxFound         = 500
+	// So much metadata takes the room of one block in a page.
+	listedBlockBytes = 64
+)
+
+// query is the answering of one.
+type query struct {
+	rows     *tables.Reader
+	header   *pb.Header
+	loggedMs uint64
+	answer   *pb.Answer
+}
+
+// Answer answers a query from one view of the rows, at a logged time that may be later than theirs.
+// Believe it only if rows.Err is nil afterwards.
+func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.Answer) {
+	// Rows that have gone wrong under a good checksum can break any assumption. That must fail this read, as it would
+	// stop only this replica in Apply, and not end a node that has other groups and shards.
+	defer func() {
+		if p := recover(); p != nil {
+			rows.Fail(fmt.Errorf("panic: %v\n%s", p, debug.Stack()))
+			answer = &pb.Answer{Error: errs.New(errs.Unavailable, "a replica's rows make no sense")}
+		}
+	}()
+	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}}
+	q.loggedMs = max(loggedMs, q.header.LoggedMs)
+	if err := q.run(asked); err != nil {
+		return &pb.Answer{Error: errs.From(err, errs.Invalid)}
+	}
+	return q.answer
+}
+
+func (q query) run(asked *pb.Query) error {
+	if q.header.SealIndex != 0 {
+		return errSealed()
+	}
+	if parts := asked.GetListParts(); parts != nil {
+		return q.listParts(asked.Ref, parts)
+	}
+	t, err := q.tree(asked.Ref)
+	if err != nil {
+		return err
+	}
+	switch op := asked.Op.(type) {
+	case *pb.Query_Locate:
+		q.answer.Located, err = t.locate(op.Locate)
+	case *pb.Query_List:
+		if q.answer.Listing, err = t.list(op.List); err == nil {
+			q.answer.Listing.Branch = q.answer.Branch
+		}
+	case *pb.Query_ListObjects:
+		q.answer.Objects, err = t.listObjects(op.ListObjects)
+	case *pb.Query_ListUploads:
+		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
+	case *pb.Query_Log:
+		q.answer.Log, err = t.log(op.Log)
+	case *pb.Query_Diff:
+		var before tree
+		if before, err = q.tree(op.Diff.GetFromRef()); err == nil {
+			q.answer.Diff, err = t.diff(before, op.Diff)
+		}
+	case *pb.Query_Find:
+		q.answer.Found, err = q.find(op.Find)
+	case *pb.Query_Describe:
+		q.answer.Description = q.describe()
+	case *pb.Query_ListSnapshots:
+		q.answer.Snapshots = listSnapshots(q.rows, op.ListSnapshots.GetFrom())
+	case *pb.Query_ListTransactions:
+		q.answer.Transactions = &varvepb.ListTransactionsResponse{Transactions: q.transactions(op.ListTransactions.GetBranches())}
+	case *pb.Query_Census:
+		q.answer.Counted = census(q.rows, q.header, op.Census)
+	case *pb.Query_Inspect:
+		q.answer.Inspection = inspect(q.rows, q.header, op.Inspect)
+	case *pb.Query_TakeInventory:
+		q.answer.Inventories = takeInventory(q.rows, op.TakeInventory)
+	case *pb.Query_ListLost:
+		q.answer.Lost = listLost(q.rows, q.header, op.ListLost.GetFrom())
+	case *pb.Query_Judge:
+		q.answer.Verdicts, err = judge(q.rows, q.header, op.Judge.GetNames())
+	case *pb.Query_Survey:
+		survey(q.rows, q.header, op.Survey, q.answer)
+	default:
+		err = errs.New(errs.Invalid, "unknown query")
+	}
+	return err
+}
+
+func (q query) tree(ref string) (tree, error) {
+	branch := names.IsName(ref) && namesBranch(q.rows, ref)
+	if q.answer.Branch = q.answer.Branch || branch; !branch && !names.IsTransaction(ref) {
+		version, err := resolve(q.rows, q.header, ref)
+		return treeAt(q.rows, q.header, version), err
+	}
+	lease, err := readTransaction(q.rows, q.header, ref)
+	if err != nil {
+		return tree{}, err
+	}
+	if lease.Transaction.Upload != nil {
+		return tree{}, errUpload(ref)
+	}
+	return treeOf(q.rows, q.header, lease), nil
+}
+
+// DueForRenewal reports whether a transaction that has just been read should have its lease renewed. Every
+// read is a use, after which it is owed its whole life; so only a renewal of this very moment will do instead.
+func DueForRenewal(rows *tables.Reader, ref string, loggedMs uint64) bool {
+	fate, lease := &pb.Fate{}, &pb.Lease{}
+	return names.IsTransaction(ref) && rows.Get(textKey(tableFates, ref), fate) && rows.Get(numberKey(tableLeases, fate.Lease), lease) &&
+		lease.RenewedMs < loggedMs
+}
+
+func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
+	check := CheckKey
+	if q.GetDetail() == pb.Detail_DETAIL_FILE {
+		check = names.CheckPath
+	}
+	if err := check(q.GetPath()); err != nil {
+		return nil, err
+	}
+	file := t.file(q.Path)
+	if file == nil {
+		return nil, errNoSuchPath(q.Path)
+	}
+	found := &pb.Located{File: publicFile(q.Path, file), At: t.at, Offset: min(q.Offset, file.Size)}
+	found.Expires = t.header.Settings.GetKeepVersions() > 0 || t.header.Settings.GetKeepForMs() > 0
+	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), etag(file)
+	if q.Etag != "" && q.Etag != found.File.Etag {
+		return nil, errs.New(errs.Conflict, "%q has other contents than it had", q.Path)
+	}
+	addDetail(found, file, q.Detail)
+	if q.FromEnd {
+		found.Offset = file.Size - min(q.Length, file.Size)
+	}
+	found.Length = min(q.Length, file.Size-found.Offset)
+
+	known, start := blockRows{}, uint64(0)
+	for _, b := range file.Blocks {
+		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage {
+			break
+		}
+		if start += uint64(b.Size); start <= found.Offset {
+			found.PlacesOffset = start
+			continue
+		}
+		row := known.named(t.rows, b.Sha256)
+		found.Places = append(found.Places, &blockpb.Place{Block: b, Pack: readPack(t.rows, row.Pack).Pack, Offset: row.Offset, SliceHashes: row.SliceHashes})
+	}
+	return found, nil
+}
+
+func etag(file *pb.File) string {
+	sum := sha256.New()
+	for _, b := range file.Blocks {
+		sum.Write(b.Sha256)
+	}
+	return hex.EncodeToString(sum.Sum(nil)[:16])
+}
+
+func publicFile(path string, file *pb.File) *varvepb.File {
+	return &varvepb.File{Path: path, Size: file.Size, Version: publicVersion(file), ContentType: file.ContentType, ModifiedUnixMs: file.UnixMs}
+}
+
+func pageFiles(limit uint32) int { return min(cmp.Or(int(limit), defaultPageFiles), maxPageFiles) }
+
+// list passes over a folder in one step, whatever lies in it.
+func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
+	prefix, from := q.GetPrefix(), string(q.GetFrom())
+	if err := cmp.Or(names.CheckPrefix(prefix), names.CheckPrefix(from)); err != nil {
+		return nil, err
+	}
+	page, limit, blocks := &varvepb.ListResponse{At: t.at}, pageFiles(q.GetLimit()), 0
+	w := t.walk(prefix, from)
+	defer w.close()
+	for path := w.peek(); path != ""; path = w.peek() {
+		file := w.take(path)
+		if file != nil && len(page.Files) == limit || path != from && (t.rows.Work() > maxPageWork || blocks > maxPageBlocks) {
+			page.Next = []byte(path)
+			break
+		}
+		if file == nil || isMarker(path) && (q.GetRecursive() || path == prefix) {
+			continue
+		}
+		if slash := strings.IndexByte(path[len(prefix):], '/'); slash >= 0 && !q.GetRecursive() {
+			folder := path[:len(prefix)+slash+1]
+			page.Files = append(page.Files, &varvepb.File{Path: folder})
+			w.skipTo(string(tables.After([]byte(folder))))
+			continue
+		}
+		listed := publicFile(path, file)
+		for i := 0; q.GetBlocks() && i < len(file.Blocks); i++ {
+			listed.Blocks = append(listed.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(file.Blocks[i].Sha256), Size: uint64(file.Blocks[i].Size)})
+		}
+		if q.GetMetadata() {
+			listed.Metadata = metadataMap(file.Metadata)
+			blocks += len(strings.Join(file.Metadata, "")) / listedBlockBytes
+		}
+		page.Files, blocks = append(page.Files, listed), blocks+len(listed.Blocks)
+	}
+	return page, nil
+}
+
+// find says which blocks a commit could reuse just now.
+func (q query) find(find *pb.Find) (found []bool, err error) {
+	if len(find.GetBlocks()) > maxFound || slices.ContainsFunc(find.GetBlocks(), malformed) {
+		return nil, errs.New(errs.Invalid, "ask about at most %d blocks, each with its hash and size", maxFound)
+	}
+	known, stores := blockRows{}, loadStores(q.rows)
+	for _, b := range find.GetBlocks() {
+		owed := block.SchemeFor(q.header.Settings, find.Protection, int(b.Size))
+		found = append(found, known.reusable(q.rows, &stores, b, owed))
+	}
+	return found, nil
+}
+
+func (q query) describe() *varvepb.Namespace {
+	h, leases := q.header, OpenLeases(q.rows)
+	description := &varvepb.Namespace{
+		Head: h.Head, Oldest: h.Oldest, Settings: h.Settings, LoggedMs: q.loggedMs, Files: h.Files, Bytes: h.Bytes,
+		HistoricalBytes: h.HistoricalBytes, StoredBytes: h.StoredBytes, ReclaimableBytes: h.PackBytes - h.StoredBytes, RawBytes: h.RawBytes,
+		Snapshots: h.Snapshots, StagedBytes: sumStaging(slices.Values(leases), false).bytes,
+	}
+	for _, lease := range leases {
+		if t := lease.Transaction; t.GetBranch() {
+			description.Branches++
+		} else if t != nil && t.Upload == nil {
+			description.Transactions++
+		}
+	}
+	return description
+}
+
+func (q query) transactions(branches bool) (list []*varvepb.Transaction) {
+	for _, lease := range OpenLeases(q.rows) {
+		if t := lease.Transaction; t != nil && t.Branch == branches {
+			list = append(list, DescribeTransaction(lease, q.loggedMs))
+		}
+	}
+	return list
+}

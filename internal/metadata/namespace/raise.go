@@ -1,0 +1,95 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// When protection is raised, the header notes the entry. The leader then goes through all packs, has the weaker blocks
+// moved to new ones, and says so with that entry's index. A later raise, or a weak pack that upkeep has made meanwhile,
+// changes the index, and so calls for another pass.
+
+// raises reports whether some block would survive more losses under the new settings.
+func raises(before, after *varvepb.Settings) bool {
+	for _, bytes := range []int{1, block.MaxBytes} {
+		if block.SchemeFor(after, "", bytes).GetParity() > block.SchemeFor(before, "", bytes).GetParity() {
+			return true
+		}
+	}
+	return false
+}
+
+// stronger returns the scheme that a block of this pack should move to, or nil if it is strong enough.
+func stronger(settings *varvepb.Settings, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+	had, owed := row.Pack.GetScheme(), block.SchemeFor(settings, "", int(blockBytes))
+	// Small blocks end in stripes, and these are not in the queue for that.
+	if row.RecodableMs == 0 && recodes(settings) && !stores.exposes(settings.Copies, settings.Stripe) {
+		owed = settings.Stripe
+	}
+	if owed.GetParity() <= had.GetParity() || stores.exposes(had, owed) {
+		return nil
+	}
+	return owed
+}
+
+// weak goes through a page of the packs, and keeps those of their live blocks that should be stronger.
+func (s *surveyor) weak(h *pb.Header) *pb.Weak {
+	stores, from := loadStores(s.rows), s.Weak
+	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex}
+	packs := s.rows.Scan(packKey(from.Pack), tables.After(tableKey(tablePacks)))
+	defer packs.Close()
+	for ; packs.Valid() && found.Next == nil; packs.Next() {
+		row, start := &pb.Pack{}, &pb.PackOffset{Pack: packOfKey(packs.Key())}
+		if packs.Read(row); samePack(start.Pack, from.Pack) {
+			start.Offset = from.Offset
+		}
+		schemeFor := func(bytes uint32) *block.Scheme { return stronger(h.Settings, &stores, row, bytes) }
+		if s.rows.Work() > maxPageWork {
+			found.Next = start
+		} else if schemeFor(1) != nil || schemeFor(block.MaxBytes) != nil {
+			found.Next = s.addWeak(found, row, start, schemeFor)
+		}
+	}
+	return found
+}
+
+// addWeak returns where to go on if the pack's blocks did not all fit.
+func (s *surveyor) addWeak(found *pb.Weak, row *pb.Pack, start *pb.PackOffset, schemeFor func(uint32) *block.Scheme) (next *pb.PackOffset) {
+	before := len(s.places)
+	if !s.add(row, readContents(s.rows, row), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
+		if next = start; len(s.places) > before {
+			next.Offset = s.places[len(s.places)-1].Offset + 1
+		}
+	}
+	added := s.places[before:]
+	s.places = s.places[:before]
+	for _, place := range added {
+		if scheme := schemeFor(place.Block.Size); scheme != nil {
+			s.places, found.Schemes = append(s.places, place), append(found.Schemes, scheme)
+		} else {
+			s.bytes -= uint64(place.Block.Size)
+		}
+	}
+	return next
+}
+
+// noteWeak follows a swap. Compaction may have put a weak block where the leader's pass has been already.
+func (s step) noteWeak(pack *blockpb.Pack) {
+	row := &pb.Pack{}
+	if s.header.RaisedIndex != 0 && s.rows.Get(packKey(pack.Id), row) &&
+		slices.ContainsFunc(pack.Blocks, func(b *blockpb.Block) bool { return stronger(s.header.Settings, &s.stores, row, b.Size) != nil }) {
+		s.header.RaisedIndex = s.index
+	}
+}
+
+func (s step) raised(raised *pb.Raised) *pb.Result {
+	if raised.GetRaisedIndex() == s.header.RaisedIndex {
+		s.header.RaisedIndex = 0
+	}
+	return &pb.Result{}
+}

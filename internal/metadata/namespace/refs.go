@@ -1,0 +1,52 @@
+package namespace
+
+import (
+	"sort"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// resolve returns the retained version that a ref names.
+func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
+	ref, err := names.ParseRef(text)
+	version := h.Head
+	switch {
+	case err != nil || ref.IsHead():
+	case ref.Transaction != "":
+		err = errs.New(errs.Invalid, "%s is a transaction, and a version is needed here", text)
+	case ref.Snapshot != "":
+		var snapshot *pb.Snapshot
+		snapshot, err = readSnapshot(rows, ref.Snapshot)
+		version = snapshot.GetVersion()
+	case ref.Dated:
+		version, err = lastMadeBy(rows, h, ref.UnixMs)
+	case ref.Numbered:
+		version = ref.Version
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case version > h.Head:
+		return 0, errs.New(errs.NotFound, "there is no version %d: the newest is %d", version, h.Head)
+	case ref.Back > version:
+		return 0, errs.New(errs.NotFound, "there is nothing %d versions back from version %d", ref.Back, version)
+	}
+	if version -= ref.Back; version < h.Oldest && !rows.Get(numberKey(tablePins, version), &pb.Pin{}) {
+		return 0, errs.New(errs.NotFound, "version %d has expired: versions are kept from %d on", version, h.Oldest)
+	}
+	return version, nil
+}
+
+// lastMadeBy goes by the times in the log. They come from wall clocks, and where one went back it finds one of the candidates.
+func lastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error) {
+	first, versions := max(h.Oldest, 1), &versionReader{rows: rows}
+	made := sort.Search(int(h.Head+1-first), func(i int) bool { return versions.read(first+uint64(i)).GetUnixMs() > unixMs })
+	if made == 0 {
+		return 0, errs.New(errs.NotFound, "no version that is kept had been made by %s", time.UnixMilli(unixMs).UTC().Format(time.RFC3339))
+	}
+	return first + uint64(made) - 1, nil
+}

@@ -1,0 +1,161 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// Bounds on one entry.
+const (
+	MaxReplacements = 1000
+	MaxReported     = 1000
+)
+
+// repair replaces single shards, where a swap would move every block. Packs keep their IDs, so no block's row changes.
+func (s step) repair(repair *pb.Repair) *pb.Result {
+	if len(repair.GetReplacements()) > MaxReplacements {
+		return failed(errs.New(errs.Invalid, "one entry holds at most %d replacements", MaxReplacements))
+	}
+	result := &pb.Result{RefusedReplacements: make([]string, len(repair.GetReplacements()))}
+	for i, replacement := range repair.GetReplacements() {
+		if err := s.replace(replacement); err != nil {
+			result.RefusedReplacements[i] = err.Error()
+		}
+	}
+	return result
+}
+
+// replace is the gate and the compare-and-swap of rule 6. A late copy of it finds nothing to replace.
+func (s step) replace(replacement *pb.Replacement) error {
+	if !wellFormedReplacement(replacement) {
+		return errors.New("the replacement is malformed")
+	}
+	row := &pb.Pack{}
+	if !s.rows.Get(packKey(replacement.Pack), row) {
+		return errors.New("the pack is gone")
+	}
+	pack, id := row.Pack, replacement.New[0].Replacement
+	before, after := pack.Shards, slices.Clone(pack.Shards)
+	places := make([]int, len(replacement.Old))
+	for i, old := range replacement.Old {
+		if places[i] = placeOf(pack, block.NameOf(0, pack, old)); places[i] < 0 || after[places[i]] != before[places[i]] {
+			return errors.New("a shard has been replaced already")
+		}
+		after[places[i]] = replacement.New[i]
+	}
+	bytes := uint64(block.ShardBytes(pack.Scheme, int(pack.Size)) * len(places))
+	if err := s.checkLease(id, bytes); err != nil {
+		return err
+	}
+	if s.rows.Get(idKey(tableReplacements, id), &blockpb.PackId{}) {
+		return errors.New("a replacement's name has been used before")
+	}
+	others := slices.DeleteFunc(slices.Clone(after), func(shard *blockpb.Shard) bool { return slices.Contains(replacement.New, shard) })
+	for _, shard := range replacement.New {
+		if err := s.stores.checkReceipt(shard, others, block.ZoneLimit(pack.Scheme, s.stores.byZone)); err != nil {
+			return err
+		}
+		others = append(others, shard)
+	}
+
+	s.spend(id.Lease, bytes)
+	s.removeFromLayout(pack)
+	pack.Shards = after
+	s.addToLayout(pack)
+	s.batch.Put(packKey(pack.Id), row)
+	s.batch.Put(idKey(tableReplacements, id), pack.Id)
+	s.unname(pack.Id, slices.DeleteFunc(before, func(shard *blockpb.Shard) bool { return slices.Contains(after, shard) }), after)
+	s.resumeStagedCommit(pack.Id)
+	return nil
+}
+
+func wellFormedReplacement(replacement *pb.Replacement) bool {
+	if replacement.GetPack() == nil || len(replacement.New) == 0 || len(replacement.New) != len(replacement.Old) || len(replacement.New) > block.MaxWidth {
+		return false
+	}
+	for _, shard := range replacement.New {
+		if shard.GetReplacement() == nil || !samePack(shard.Replacement, replacement.New[0].Replacement) || shard.Faulty {
+			return false
+		}
+	}
+	return wellNamed(replacement.New[0].Replacement, replacement.New)
+}
+
+// unname follows a pack's row ceasing to name some shards, while it keeps others.
+func (s step) unname(id *blockpb.PackId, dropped, kept []*blockpb.Shard) {
+	if slices.ContainsFunc(dropped, faulty) && !slices.ContainsFunc(kept, faulty) {
+		s.header.FaultyPacks--
+	}
+	garbage := &blockpb.Pack{Id: id, Shards: make([]*blockpb.Shard, 0, len(dropped))}
+	for _, shard := range dropped {
+		sibling := func(other *blockpb.Shard) bool {
+			return other.Replacement != nil && samePack(other.Replacement, shard.Replacement)
+		}
+		if shard.Replacement != nil && !slices.ContainsFunc(kept, sibling) {
+			s.batch.Delete(idKey(tableReplacements, shard.Replacement))
+		}
+		if s.leases.open[cmp.Or(shard.Replacement, id).Lease] == nil {
+			garbage.Shards = append(garbage.Shards, shard)
+		} else {
+			s.garbage.Early = append(s.garbage.Early, &blockpb.Pack{Id: cmp.Or(shard.Replacement, id), Shards: []*blockpb.Shard{shard}})
+		}
+	}
+	if len(garbage.Shards) > 0 {
+		s.garbage.Packs = append(s.garbage.Packs, garbage)
+	}
+}
+
+func faulty(shard *blockpb.Shard) bool { return shard.Faulty }
+
+// placeOf returns which of a pack's shards has a name, whatever namespace that says, or -1.
+func placeOf(pack *blockpb.Pack, name block.ShardName) int {
+	return slices.IndexFunc(pack.GetShards(), func(shard *blockpb.Shard) bool { return block.NameOf(name.Namespace, pack, shard) == name })
+}
+
+// report marks shards as faulty. The word of anyone will do, since a false one only costs a repair.
+func (s step) report(names []byte) *pb.Result {
+	if len(names)%block.ShardNameBytes != 0 || len(names) > MaxReported*block.ShardNameBytes {
+		return failed(errs.New(errs.Invalid, "a report holds at most %d whole names", MaxReported))
+	}
+	for encoded := range slices.Chunk(names, block.ShardNameBytes) {
+		name, _ := block.ParseShardName(encoded)
+		row, shard := findShard(s.rows, name)
+		if row == nil || s.stores.lost(shard) {
+			continue
+		}
+		if !slices.ContainsFunc(row.Pack.Shards, faulty) {
+			s.header.FaultyPacks++
+		}
+		s.removeFromLayout(row.Pack)
+		shard.Faulty = true
+		s.addToLayout(row.Pack)
+		s.batch.Put(packKey(row.Pack.Id), row)
+		s.recheckStagedCommit()
+	}
+	return &pb.Result{}
+}
+
+// mended takes a planner's word only if no news has come since. The gate lets no pack in that is in need already.
+func (s step) mended(mended *pb.Mended) *pb.Result {
+	if mended.GetTroubleIndex() == s.header.TroubleIndex {
+		s.header.MendedIndex = s.header.TroubleIndex
+	}
+	return &pb.Result{}
+}
+
+func (s step) checked(checked *pb.Checked) *pb.Result {
+	for _, inventory := range checked.GetStores() {
+		if store := s.stores.byNode[inventory.GetNode()]; store != nil && inventory.Final && store.CrashIndex == inventory.CrashIndex {
+			store.CrashIndex = 0
+			s.putStore(store)
+		}
+	}
+	s.stores.count()
+	return &pb.Result{}
+}

@@ -1,0 +1,224 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A spill has no base as far as its sender knows, so it must do to the newest version just what a small commit would.
+// It is planned at the version where it began. A path that it read and that has changed since is stale, and the changes that
+// read it are planned again for that one path. The spill gets its version in an entry that finds no path stale.
+
+const (
+	// staleAtOnce is about how many paths one entry can plan again. The check finds no more at a time.
+	staleAtOnce = 128
+	// With this many, commits that would add to them wait for the next Advance.
+	maxStale = 4 * staleAtOnce
+)
+
+// nameChanges gives an ID to each change of a spill that reads the newest version. IDs sort by what is read.
+func (s step) nameChanges(t *pb.Transaction, changes []*pb.Change) {
+	for i, c := range changes {
+		if c.Id = nil; t.Kind == pb.Transaction_KIND_SPILL && c.Change.GetPut() == nil && c.Change.GetCopy().GetFromRef() == "" {
+			c.Id = binary.BigEndian.AppendUint64(append([]byte(sourcePath(c.Change)), 0), s.index)
+			c.Id = binary.BigEndian.AppendUint16(c.Id, uint16(i))
+		}
+	}
+}
+
+func markStale(l *pb.StagedCommit, path string) {
+	i, found := slices.BinarySearch(l.Stale, path)
+	if !found {
+		l.Stale = slices.Insert(l.Stale, i, path)
+	}
+	if i == 0 {
+		l.ReplannedTo = nil
+	}
+}
+
+// holdsUp reports whether a commit to some paths must wait, since it would make them stale faster than a spill can
+// plan them again. Else a busy folder could keep the spill from ever catching up.
+func (s step) holdsUp(paths iter.Seq[string]) bool {
+	l := s.header.StagedCommit
+	if l.GetStaleLimit() == 0 && len(l.GetStale()) < maxStale {
+		return false
+	}
+	room := int(l.StaleLimit) - len(l.Stale)
+	for path := range paths {
+		if s.claimed(l.Lease, path) {
+			if room--; room < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func errHeldUp() error {
+	err := errs.New(errs.Overloaded, "a large commit is catching up with changes to the same paths, so this request did nothing")
+	err.InProgress = true
+	return err
+}
+
+func (s step) intendedPaths(lease uint64) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		intents := s.rows.ScanPrefix(numberKey(tableIntents, lease))
+		defer intents.Close()
+		for intents.Valid() && yield(pathOf(intents, numberedBytes, 0)) {
+			intents.Next()
+		}
+	}
+}
+
+// replan works through the stale paths. If it cannot finish, others may add half as many as it did: so it gains on
+// them, and yet a small commit need not wait for it to work off a large one.
+func (s step) replan(lease *pb.Lease, l *pb.StagedCommit) {
+	b, before := s.budget(), len(l.Stale)
+	b.until += s.pieceWork
+	for len(l.Stale) > 0 && lease.Transaction.Failure == nil {
+		s.leases.renew(lease, s.header.LoggedMs)
+		if !s.replanPath(lease, l, b) {
+			break
+		}
+		if l.Stale, l.ReplannedTo = l.Stale[1:], nil; b.spent() {
+			break
+		}
+	}
+	if l.StaleLimit = 0; len(l.Stale) > 0 {
+		l.StaleLimit = uint32((before + len(l.Stale)) / 2)
+	}
+}
+
+// replanPath reports whether it has got through all the changes that read the first stale path. There may be thousands.
+func (s step) replanPath(lease *pb.Lease, l *pb.StagedCommit, b budget) (done bool) {
+	first := true
+	for c := range s.changesReading(lease.Id, l.Stale[0], l.ReplannedTo) {
+		if !first && b.spent() {
+			return false
+		}
+		first, l.ReplannedTo = false, c.Id
+		s.fail(lease, s.replanChange(lease, c, l.Stale[0]))
+	}
+	return true
+}
+
+// changesReading yields a spill's changes that read a path, in the order of their IDs, and after the given one.
+func (s step) changesReading(lease uint64, path string, after []byte) iter.Seq[*pb.Change] {
+	return func(yield func(*pb.Change) bool) {
+		for claim := range s.claimsOver(lease, path) {
+			from, to := max(claim+"\x00", string(after)+"\x00"), claim+"\x01"
+			if from < to && !s.eachChange(s.rows.Scan(numberTextKey(tableChanges, lease, from), numberTextKey(tableChanges, lease, to)), yield) {
+				return
+			}
+		}
+	}
+}
+
+func (s step) eachChange(rows *tables.Cursor, yield func(*pb.Change) bool) (all bool) {
+	defer rows.Close()
+	for ; rows.Valid(); rows.Next() {
+		c := &pb.Change{Change: &varvepb.Change{}, Id: bytes.Clone(rows.Key()[numberedBytes:])}
+		if rows.Read(c.Change); !yield(c) {
+			return false
+		}
+	}
+	return true
+}
+
+// replanChange takes back what a change made of one path that it read, and plans that again at the head. An error
+// is one that a small commit would meet at this moment.
+func (s step) replanChange(lease *pb.Lease, c *pb.Change, path string) error {
+	if !c.Change.Recursive && path != sourcePath(c.Change) {
+		return nil // It names a folder's marker, and not what lies in the folder.
+	}
+	target := targetPath(c.Change, path)
+	s.takeBack(lease, c.Id, path, target)
+	p, err := s.planPath(c, path)
+	if err != nil {
+		return err
+	}
+	if e := p.edits[target]; e != nil && e.after != nil {
+		if err := s.clearStaleWrite(lease, target); err != nil {
+			return err
+		}
+	}
+	return s.intend(lease, p)
+}
+
+// takeBack removes the file that a change wrote at the target, and the deletion of a source that has gone by itself.
+func (s step) takeBack(lease *pb.Lease, changeID []byte, source, target string) {
+	if old := s.intentAt(lease.Id, target); old.GetFile() != nil && bytes.Equal(old.ChangeId, changeID) {
+		s.release(old.File)
+		s.replaceIntent(lease, target, old, unlessVoid(&pb.Intent{Deletes: old.Deletes}))
+	}
+	if old := s.intentAt(lease.Id, source); old.GetDeletes() && s.head().file(source) == nil {
+		old.Deletes = false
+		s.replaceIntent(lease, source, old, unlessVoid(old))
+	}
+}
+
+func unlessVoid(intent *pb.Intent) *pb.Intent {
+	if intent.File == nil && !intent.Deletes {
+		return nil
+	}
+	return intent
+}
+
+// clearStaleWrite takes back another change's write to a path if that change would no longer make it. Else the two
+// would seem to write it twice, although at no moment did both have a source.
+func (s step) clearStaleWrite(lease *pb.Lease, target string) error {
+	c := &pb.Change{Change: &varvepb.Change{}, Id: s.intentAt(lease.Id, target).GetChangeId()}
+	if len(c.Id) == 0 {
+		return nil
+	}
+	if !s.rows.Get(numberTextKey(tableChanges, lease.Id, c.Id), c.Change) {
+		s.rows.Fail(fmt.Errorf("the change that wrote %q for lease %d is missing", target, lease.Id))
+		return nil
+	}
+	source := sourcePath(c.Change) + strings.TrimPrefix(target, c.Change.Path)
+	p, err := s.planPath(c, source)
+	if e := p.edits[target]; err == nil && (e == nil || e.after == nil) {
+		s.takeBack(lease, c.Id, source, target)
+	}
+	return err
+}
+
+// planPath plans, at the head, what a change makes of one path that it reads.
+func (s step) planPath(c *pb.Change, path string) (*plan, error) {
+	p := s.newPlan(s.head(), 1)
+	p.deferred, p.changeID = true, c.Id
+	source, err := p.sourceOf(c.Change)
+	switch file := p.base.file(path); {
+	case err != nil:
+	case restores(c):
+		err = p.restoreFile(path, file, source.file(path))
+	case file != nil:
+		err = p.take(c.Change, path, file)
+	case !c.Change.Recursive || p.base.isEmpty(sourcePath(c.Change)):
+		err = p.add(c, "") // It finds nothing, and knows whether that is an error.
+	}
+	// The check may have passed these.
+	for _, path := range p.paths() {
+		if e := p.edits[path]; e.ifVersion != nil {
+			p.checkCondition(path, p.base.file(path), e.ifVersion)
+		}
+	}
+	return p, cmp.Or(err, p.verdict())
+}
+
+// isEmpty reports whether the head, with no intents over it, has no file under a folder.
+func (t tree) isEmpty(folder string) bool {
+	w := t.walk(folder, "")
+	defer w.close()
+	return w.peek() == ""
+}

@@ -1,0 +1,152 @@
+package namespace
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// resolution is what a long transaction's commit must do just now: fail on the lost paths, or if there are none make these edits.
+type resolution struct {
+	contested, lost []string
+	edits           edits
+}
+
+func (t *modelTxn) hasClaimed(path string) bool {
+	return slices.ContainsFunc(t.claims, func(claim string) bool { return covers(claim, path) })
+}
+
+// lastChanges returns the last version to change each path, of those after the given one.
+func (m *model) lastChanges(after uint64) map[string]uint64 {
+	last := map[string]uint64{}
+	for version := after + 1; version <= m.newest(); version++ {
+		for _, path := range m.history[version].changed {
+			last[path] = version
+		}
+	}
+	return last
+}
+
+func (m *model) overtaken(t *modelTxn) bool {
+	return slices.ContainsFunc(keysOf(m.lastChanges(t.base)), t.hasClaimed)
+}
+
+func (m *model) resolve(t *modelTxn, how string) resolution {
+	r, changed := resolution{edits: maps.Clone(t.edits)}, m.lastChanges(t.base)
+	for _, path := range keysOf(changed) {
+		if _, written := t.edits[path]; changed[path] <= t.since[path] || !written && !t.hasClaimed(path) {
+			continue
+		}
+		switch r.contested = append(r.contested, path); {
+		case how == theirs:
+			delete(r.edits, path)
+		case how == ours && !t.conditional[path]:
+			r.edits[path] = plainEdit{file: m.seenBy(t)[path]}
+		default:
+			r.lost = append(r.lost, path)
+		}
+	}
+	return r
+}
+
+// judgeConflict wants every lost path listed, at its present version. A commit need not wait for a mend to find them all.
+func (s *sim) judgeConflict(t *modelTxn, want resolution, got *errs.Error) {
+	base, head, changed := s.history[t.base].files, s.history[s.newest()].files, s.lastChanges(t.base)
+	untrue := func(p *varvepb.PathVersion) bool {
+		return !slices.Contains(want.lost, p.Path) || p.Version != head[p.Path].at()
+	}
+	if got.Head != s.newest() || len(got.Paths) == 0 || slices.ContainsFunc(got.Paths, untrue) || t.whole && len(got.Paths) != len(want.lost) {
+		breakf("%s got %v at %d on %v, want the paths %v", t.ref, got, got.Head, got.Paths, want.lost)
+	}
+	t.told = got
+	for _, path := range want.lost {
+		_, written := t.edits[path]
+		s.reachIf(!written, "conflict by claim")
+		s.reachIf(written && changed[path] <= s.oldest && base[path] == nil && head[path] == nil, "conflict by expired deletion")
+		s.reachIf(len(want.lost) < len(want.contested), "condition outlasts ours")
+	}
+}
+
+func (s *sim) noteResolved(t *modelTxn, r resolution, how string) {
+	s.reachIf(t.branch, "branch merged")
+	s.reachIf(t.told != nil && how == "", "resolved by writing again")
+	for _, path := range r.contested {
+		_, written := t.edits[path]
+		s.reached["resolved by "+how] = true
+		s.reachIf(!written && r.edits[path].file != nil, "ours puts a file back")
+		s.reachIf(s.machine.header.StagedCommit.GetLease() == t.lease, "resolved in pieces")
+	}
+}
+
+// noteRewrites remembers conditions, and lets a write without one answer the conflict that listed its path.
+func (s *sim) noteRewrites(t *modelTxn, changes []*pb.Change, written edits) {
+	for path := range written {
+		switch {
+		case slices.ContainsFunc(changes, func(c *pb.Change) bool { return c.Change.IfVersion != nil && covers(c.Change.Path, path) }):
+			t.conditional[path] = true
+		case slices.ContainsFunc(t.told.GetPaths(), func(p *varvepb.PathVersion) bool { return p.Path == path }):
+			t.since[path], t.conditional[path] = t.told.Head, false
+		}
+	}
+}
+
+func (m *model) isSnapshotsName(name string) bool {
+	_, taken := m.snapshots[name]
+	_, removed := m.removedSnapshots[name]
+	return taken || removed
+}
+
+// noteBranch lets the machine have forgotten a file that came and went between the base and what was retained when the branch began.
+func (s *sim) noteBranch(t *modelTxn) {
+	t.branch, t.lifeMs = true, math.MaxUint64
+	s.reachIf(s.lives[t.ref] != nil, "branch's name used again")
+	s.reachIf(t.base < s.oldest, "branch behind retention")
+	delete(s.ended, t.ref)
+	head := treeAt(&s.batch.Reader, s.machine.header, s.newest())
+	for path, version := range s.lastChanges(t.base) {
+		_, remembered := head.lastChange(path)
+		if remembered <= t.base && version <= s.machine.header.Oldest && s.history[t.base].files[path] == nil && s.history[s.newest()].files[path] == nil {
+			t.since[path] = version
+		}
+	}
+}
+
+// branchSome draws from the names of snapshots.
+func (s *sim) branchSome() {
+	name := fmt.Sprint("paper-", s.IntN(4))
+	if s.open[name] != nil && s.oneIn(2) {
+		remove := aborting(name)
+		remove.Request = s.newID()
+		s.send(remove)
+	} else if len(s.open) < maxOpenInSim {
+		s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Branch: name, Ref: oneOf(s, "", s.drawRef())}}})
+	}
+}
+
+// contestSome has another commit come first, and the transaction try until it wins, at times by writing again what it was told of.
+func (s *sim) contestSome() {
+	t := s.open[s.drawTransaction()]
+	if t == nil || t.kind != pb.Transaction_KIND_LONG {
+		return
+	}
+	for i := 0; i < 3 && s.open[t.ref] == t && len(s.open) <= maxOpenInSim; i++ {
+		if s.oneIn(2) {
+			s.touch(oneOf(s, append(keysOf(t.edits), s.drawPath(s.seenBy(t)))...))
+		}
+		s.commitTransaction(t.ref)
+		for i := 0; i < 8 && t.waiting != nil; i++ {
+			s.advanceOnce()
+		}
+		s.checkSome()
+		for _, listed := range t.told.GetPaths() {
+			if !s.oneIn(3) {
+				s.write(t.ref, s.putting(listed.Path))
+			}
+		}
+	}
+}

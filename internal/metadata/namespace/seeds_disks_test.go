@@ -1,0 +1,430 @@
+package namespace
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	simNodes      = 6
+	maxStaleViews = 3
+	// maxRounds ends work that makes no progress.
+	maxRounds = 3000
+)
+
+func firstSimSettings() *varvepb.Settings {
+	settings, _ := FirstSettings(&varvepb.Settings{
+		Copies: &block.Scheme{Data: 1, Parity: 1}, Stripe: &block.Scheme{Data: 2, Parity: 2}, BlockSize: new(uint32(minBlockBytes)),
+	}, simNodes)
+	return settings
+}
+
+func simScheme(protection string, b *blockpb.Block) *block.Scheme {
+	if protection == block.Erasure || protection == "" && b.Size == minBlockBytes {
+		return &block.Scheme{Data: 2, Parity: 2}
+	}
+	return &block.Scheme{Data: 1, Parity: 1}
+}
+
+// disks are the shards of all stores. Only an erase order removes one: a wiped disk's count as lost, but stay.
+type disks struct {
+	shards map[block.ShardName]*blockpb.Pack
+	// written keeps the names in order, erased or not.
+	written    []block.ShardName
+	orders     []block.ShardName
+	staleViews []*tables.Reader
+}
+
+func newDisks() disks { return disks{shards: map[block.ShardName]*blockpb.Pack{}} }
+
+func (m *model) isWhole(pack *blockpb.Pack) bool {
+	return !slices.ContainsFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
+		return shard.Faulty || m.nodes[shard.Node].Down || m.nodes[shard.Node].Incarnation != shard.Incarnation
+	})
+}
+
+// packHolding returns where the rows say that a block lies, or nil. Placement is no part of the model.
+func (s *sim) packHolding(b *blockpb.Block) *blockpb.Pack {
+	row, pack := &pb.Block{}, &pb.Pack{}
+	if s.batch.Get(textKey(tableBlocks, b.Sha256), row) {
+		s.batch.Get(packKey(row.Pack), pack)
+	}
+	return pack.Pack
+}
+
+func (s *sim) writePacks(blocks []*blockpb.Block, schemeOf func(*blockpb.Block) *block.Scheme) (packs []*blockpb.Pack) {
+	for len(blocks) > 0 {
+		n, size := 1, blocks[0].Size
+		for ; n < len(blocks) && size+blocks[n].Size <= minBlockBytes && alike(schemeOf(blocks[n]), schemeOf(blocks[0])); n++ {
+			size += blocks[n].Size
+		}
+		packs, blocks = append(packs, s.writePack(blocks[:n], schemeOf(blocks[0]))), blocks[n:]
+	}
+	return packs
+}
+
+func (s *sim) newPackID() *blockpb.PackId {
+	if len(s.gatewayLeases) == 0 || s.oneIn(30) {
+		s.deliver(&pb.Command{Op: &pb.Command_Reserve{Reserve: &pb.Reserve{LifeMs: 1000, NeedBytes: 1 << 23}}})
+	}
+	s.serial++
+	return &blockpb.PackId{Lease: oneOf(s, keysOf(s.gatewayLeases)...), Writer: 1, Number: s.serial}
+}
+
+// writePack mostly goes to nodes that are up. Now and then a shard is sent twice, and leaves a stray.
+func (s *sim) writePack(blocks []*blockpb.Block, scheme *block.Scheme) *blockpb.Pack {
+	pack := &blockpb.Pack{Id: s.newPackID(), Scheme: scheme, Blocks: blocks}
+	for _, b := range blocks {
+		pack.Size += b.Size
+	}
+	send := uint32(0)
+	for _, i := range s.Perm(simNodes) {
+		node := s.nodes[i+1]
+		if len(pack.Shards) == block.Width(scheme) || node.Down && !s.oneIn(20) {
+			continue
+		}
+		for range oneOf(s, 1, 1, 1, 1, 1, 2) {
+			name := block.NameShard(s.group, pack.Id, send)
+			s.disks.shards[name], s.disks.written, send = pack, append(s.disks.written, name), send+1
+		}
+		pack.Shards = append(pack.Shards, &blockpb.Shard{Node: node.Node, Incarnation: node.Incarnation, Send: send - 1})
+	}
+	return pack
+}
+
+// checkOnDisks wants every shard of a place there, and the block at that offset in what was written.
+func (s *sim) checkOnDisks(place *blockpb.Place) {
+	var written *blockpb.Pack
+	for _, shard := range place.Pack.Shards {
+		if written = s.disks.shards[block.NameOf(s.group, place.Pack, shard)]; written == nil {
+			breakf("a shard of %v is needed, and has been erased", place.Pack)
+		}
+	}
+	offset := uint32(0)
+	for _, b := range written.GetBlocks() {
+		if offset == place.Offset && alike(b, place.Block) {
+			return
+		}
+		offset += b.Size
+	}
+	breakf("%v is not what was written there: %v", place, written)
+}
+
+func (s *sim) news(node, incarnation uint32, down bool) *pb.Command {
+	s.serial++
+	store := &pb.Store{Node: node, Incarnation: incarnation, Down: down, Zone: fmt.Sprint(node), Epoch: s.serial}
+	return &pb.Command{Op: &pb.Command_TellStores{TellStores: &pb.TellStores{Epoch: s.serial, Stores: []*pb.Store{store}}}}
+}
+
+// changeSomeNode has at most two nodes down, and wipes at most one disk, so that every pack can be written and none is lost.
+func (s *sim) changeSomeNode() {
+	node, down, wiped := s.nodes[1+s.IntN(simNodes)], 0, false
+	for _, other := range s.nodes[1:] {
+		if wiped = wiped || other.Incarnation > 1; other.Down {
+			if down++; down == 2 || s.oneIn(2) {
+				node = other
+			}
+		}
+	}
+	command := s.news(node.Node, node.Incarnation, !node.Down)
+	if !wiped && !s.reported && s.oneIn(5) {
+		command, s.reached["disk wiped"] = s.news(node.Node, 2, false), true
+	}
+	if s.deliver(command); s.oneIn(8) {
+		s.inFlight = append(s.inFlight, command)
+	}
+}
+
+// rewriting does what upkeep does with a Survey, though at times with another scheme. It is nil if there is nothing to do.
+func (s *sim) rewriting(survey *pb.Survey, careless bool) *pb.Command {
+	r, swap := s.read(), &pb.Swap{}
+	defer r.rows.Close()
+	var blocks []*blockpb.Block
+	schemes := map[*blockpb.Block]*block.Scheme{}
+	for _, place := range r.ask(&pb.Query{Op: &pb.Query_Survey{Survey: survey}}, "").Places {
+		s.checkOnDisks(place)
+		blocks, swap.From, schemes[place.Block] = append(blocks, place.Block), append(swap.From, place.Pack.Id), place.Pack.Scheme
+		if survey.Recodable != nil {
+			schemes[place.Block] = simScheme(block.Erasure, place.Block)
+		}
+		if careless {
+			schemes[place.Block] = simScheme(oneOf(s, block.Erasure, block.Replicated), place.Block)
+		}
+	}
+	if len(blocks) == 0 {
+		return nil
+	}
+	swap.Packs = s.writePacks(blocks, func(b *blockpb.Block) *block.Scheme { return schemes[b] })
+	return &pb.Command{Op: &pb.Command_Swap{Swap: swap}}
+}
+
+func (s *sim) rewriteSome() {
+	if swap := s.rewriting(&pb.Survey{DeadSixteenths: oneOf[uint32](s, 0, 0, 8), MostBytes: oneOf[uint64](s, 1, 1<<20)}, s.oneIn(5)); swap != nil {
+		if s.oneIn(3) {
+			s.inFlight = append(s.inFlight, swap)
+		} else {
+			s.send(swap)
+		}
+	}
+}
+
+func (s *sim) orderGarbage(packs []*blockpb.Pack) {
+	for _, pack := range packs {
+		for _, shard := range pack.Shards {
+			s.order(block.NameOf(s.group, pack, shard))
+		}
+		s.reached["erase by garbage"] = true
+	}
+}
+
+// order is carried out at once half of the time, and in any case again later.
+func (s *sim) order(name block.ShardName) {
+	if s.disks.orders = append(s.disks.orders, name); s.oneIn(2) {
+		delete(s.disks.shards, name)
+	}
+}
+
+func (s *sim) eraseSome() {
+	for _, name := range s.disks.orders {
+		if s.oneIn(2) {
+			delete(s.disks.shards, name)
+		}
+	}
+}
+
+// askVerdicts asks one replica about every shard on the disks, and reports whether any is to be erased.
+func (s *sim) askVerdicts(rows *tables.Reader) (erase bool) {
+	s.disks.written = slices.DeleteFunc(s.disks.written, func(name block.ShardName) bool { return s.disks.shards[name] == nil })
+	for asked := range slices.Chunk(s.disks.written, MaxJudged) {
+		judge := &pb.Judge{}
+		for _, name := range asked {
+			judge.Names = name.Append(judge.Names)
+		}
+		for i, verdict := range (reader{s, rows}).ask(&pb.Query{Op: &pb.Query_Judge{Judge: judge}}, "").Verdicts {
+			if verdict == pb.Verdict_VERDICT_ERASE {
+				s.order(asked[i])
+				erase = true
+			}
+		}
+	}
+	return erase
+}
+
+func (s *sim) askSomeVerdicts() {
+	views := s.disks.staleViews
+	if len(views) == 0 || len(views) < maxStaleViews && s.oneIn(2) {
+		s.disks.staleViews = append(views, s.read().rows)
+		s.askVerdicts(s.disks.staleViews[len(views)])
+		return
+	}
+	s.reachIf(s.askVerdicts(oneOf(s, views...)), "erase by stale verdict")
+}
+
+// eachRow visits a table's rows. The batch has them all, once it has been flushed.
+func (s *sim) eachRow(table byte, visit func(row *tables.Cursor)) (count int) {
+	rows := s.batch.ScanPrefix(tableKey(table))
+	defer rows.Close()
+	for ; rows.Valid(); rows.Next() {
+		if count++; visit != nil {
+			visit(rows)
+		}
+	}
+	return count
+}
+
+// checkRows recounts the header's bytes.
+func (s *sim) checkRows() {
+	var historical, stored, live, packed, raw, recodable uint64
+	s.eachRow(tableDeadFiles, func(row *tables.Cursor) {
+		file := &pb.File{}
+		row.Read(file)
+		historical += file.Size
+	})
+	s.eachRow(tableBlocks, func(row *tables.Cursor) {
+		b := &pb.Block{}
+		row.Read(b)
+		stored += uint64(b.Size)
+	})
+	s.eachRow(tablePacks, func(row *tables.Cursor) {
+		p := &pb.Pack{}
+		row.Read(p)
+		live, packed = live+uint64(p.LiveBytes), packed+uint64(p.Pack.Size)
+		recodable += uint64(p.LiveBytes) * min(1, p.RecodableMs)
+		raw += uint64(len(p.Pack.Shards) * block.ShardBytes(p.Pack.Scheme, int(p.Pack.Size)))
+	})
+	h := s.machine.header
+	if h.RecodableBytes != recodable {
+		breakf("%d bytes are to be re-coded, and the rows add up to %d", h.RecodableBytes, recodable)
+	}
+	if got, want := [...]uint64{h.HistoricalBytes, h.StoredBytes, h.StoredBytes, h.PackBytes, h.RawBytes}, [...]uint64{historical, stored, live, packed, raw}; got != want {
+		breakf("historical, stored, live, pack and raw bytes are %v, and the rows add up to %v", got, want)
+	}
+	if s.index()%4 == 0 {
+		// The audit also counts a repair that is still to come as a fault.
+		faults := audit.Recount(context.Background(), &s.batch.Reader)
+		if faults = slices.DeleteFunc(faults, func(f string) bool { return strings.HasSuffix(f, "has not been rebuilt yet") }); len(faults) > 0 {
+			breakf("the audit finds: %q", faults)
+		}
+	}
+	s.eachRow(tableKept, func(row *tables.Cursor) {
+		tombstone := readChanged(row).Birth == tombstoneBirth
+		s.reachIf(tombstone, "tombstone")
+		s.reachIf(!tombstone, "kept for a pin")
+	})
+}
+
+// settleDown does what a leader does until Progress says that nothing is due. By then all that nothing needs must be gone.
+func (s *sim) settleDown() {
+	s.advanceOnce()
+	for round := 0; ; round++ {
+		p := s.machine.Progress()
+		if !p.Urgent && !p.Mending && p.DueMs > s.nowMs {
+			break
+		}
+		if round == maxRounds {
+			breakf("the work never ends: %v", s.machine.header)
+		}
+		if p.Mending && s.oneIn(4) {
+			s.nowMs += mendPatienceMs + 1
+		} else if p.Mending {
+			s.rewriteSome()
+		}
+		s.advanceOnce()
+	}
+	s.endBatch()
+	if want := s.mustKeepFrom(); s.oldest < want {
+		breakf("nothing is due, and version %d is kept where %d would do", s.oldest, want)
+	}
+	s.checkOnlyNeededBlocks()
+}
+
+func (s *sim) checkOnlyNeededBlocks() {
+	needed, dead, historical := map[string]bool{}, map[*plainFile]bool{}, uint64(0)
+	for _, t := range s.open {
+		if t.busy || t.waiting != nil {
+			breakf("nothing is due, and %s still waits", t.ref)
+		}
+		if len(t.faults) > 0 {
+			return // A spill that has failed keeps some part of its writes.
+		}
+		for hash := range t.held {
+			needed[hash] = true
+		}
+	}
+	for _, in := range append(s.sights(), s.spillSights()...) {
+		for path, file := range in.files {
+			for _, b := range file.blocks {
+				needed[string(b.Sha256)] = true
+			}
+			if file.version != uncommitted && s.history[s.newest()].files[path] != file && !dead[file] {
+				dead[file], historical = true, historical+file.size()
+			}
+		}
+	}
+	if rows, h := s.eachRow(tableBlocks, nil), s.machine.header; rows != len(needed) || h.HistoricalBytes != historical {
+		breakf("nothing is due, and there are %d blocks and %d historical bytes, want %d and %d", rows, h.HistoricalBytes, len(needed), historical)
+	}
+}
+
+// releaseAll lets go of everything but the head, and has upkeep and the stores finish their work.
+func (s *sim) releaseAll() {
+	if s.oneIn(2) {
+		s.settleDown()
+	}
+	for _, ref := range keysOf(s.open) {
+		s.deliver(aborting(ref))
+	}
+	for _, name := range keysOf(s.snapshots) {
+		s.deliver(s.removingSnapshot(name))
+	}
+	s.deliver(s.retaining(1, 0, 1))
+	s.nowMs += outcomeLifeMs + floorStepMs + 1
+	s.settleDown()
+	s.outliveFates()
+	for round := 0; s.machine.header.PackBytes > s.machine.header.StoredBytes; round++ {
+		swap := s.rewriting(&pb.Survey{MostBytes: 1 << 20}, false)
+		if swap == nil || round == maxRounds {
+			breakf("dead bytes remain that no survey leads to: %v", s.machine.header)
+		}
+		s.deliver(swap)
+	}
+	s.mendAll()
+	for _, lease := range keysOf(s.gatewayLeases) {
+		s.deliver(&pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease}}})
+	}
+	s.endBatch()
+	for _, rows := range append(s.disks.staleViews, &s.batch.Reader) {
+		s.askVerdicts(rows)
+	}
+	for _, name := range s.disks.orders {
+		delete(s.disks.shards, name)
+	}
+}
+
+// checkNothingRemains counts the rows of every table. Beside the head, what stays for good is the names of
+// snapshots and branches, the fates of transactions that were open for over a day, and the outcomes of slow commits.
+func (s *sim) checkNothingRemains() {
+	s.checkAll()
+	head, references, shards := s.history[s.newest()], map[string]uint64{}, map[string]int{}
+	replacements, recodable, layouts := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, file := range head.files {
+		for _, b := range file.blocks {
+			pack := s.packHolding(b)
+			references[string(b.Sha256)]++
+			shards[string(packKey(pack.Id))], layouts[string(layoutKey(pack))] = len(pack.Shards), true
+			for _, shard := range pack.Shards {
+				if shard.Replacement != nil {
+					replacements[string(packKey(shard.Replacement))] = true
+				}
+			}
+			if readPack(&s.batch.Reader, pack.Id).RecodableMs != 0 && pack.Scheme.Data == 1 {
+				recodable[string(packKey(pack.Id))] = true
+			}
+		}
+	}
+	want := map[byte]int{
+		tableHeader: 1, tableStores: simNodes, tableFiles: len(head.files), tableVersions: int(min(1, s.newest())) + len(head.changed) - len(readVersion(&s.batch.Reader, s.newest()).GetListed()),
+		tableBlocks: len(references), tablePacks: len(shards), tableContents: len(shards) - len(recodable), tableSnapshots: len(s.removedSnapshots),
+		tableSlowOutcomes: s.eachRow(tableSlowOutcomes, nil), tableReplacements: len(replacements), tableRecodable: len(recodable),
+		tableLayouts: len(layouts), tableMembers: len(shards),
+	}
+	want[tableFates] = s.eachRow(tableFates, func(row *tables.Cursor) {
+		fate := &pb.Fate{}
+		if row.Read(fate); fate.Version == 0 && fate.Error == nil {
+			breakf("%s remains open", row.Key()[1:])
+		}
+		if t := s.lives[string(row.Key()[1:])]; t.endedMs-t.beganMs < dayMs && !t.branch {
+			breakf("the fate of %s remains", t.ref)
+		}
+	})
+	rows := s.batch.Scan([]byte{1}, []byte{0xff})
+	defer rows.Close()
+	for ; rows.Valid(); rows.Next() {
+		key, b := rows.Key(), &pb.Block{}
+		if want[key[0]]--; want[key[0]] < 0 {
+			breakf("too many rows remain in table %c, such as %q", key[0], key)
+		}
+		if hash, isBlock := bytes.CutPrefix(key, tableKey(tableBlocks)); isBlock {
+			if rows.Read(b); b.References != references[string(hash)] {
+				breakf("block %x has %d references, want %d", hash[0], b.References, references[string(hash)])
+			}
+		}
+	}
+	stray := len(s.disks.shards)
+	for _, count := range shards {
+		stray -= count
+	}
+	if stray != 0 {
+		breakf("%d shards remain that the head does not need", stray)
+	}
+}

@@ -1,0 +1,118 @@
+package namespace
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	minBlockBytes      = 4 << 10
+	minStagedBytes     = 1 << 20
+	defaultStagedBytes = 16 << 30
+)
+
+func usualCopies() *block.Scheme { return &block.Scheme{Data: 1, Parity: 2} }
+func usualStripe() *block.Scheme { return &block.Scheme{Data: 6, Parity: 3} }
+
+// FirstSettings completes what a namespace's creator asked for, in a cluster of so many stores. The default is the same in
+// every cluster, since one that is still forming looks small. So where it would leave no store to spare, the creator must choose.
+func FirstSettings(asked *varvepb.Settings, stores int) (*varvepb.Settings, error) {
+	if stores == 0 {
+		return nil, errs.New(errs.Invalid, "the cluster has no stores yet")
+	}
+	if stores < UsualStores && asked.GetProtection() == "" && asked.GetCopies() == nil && asked.GetStripe() == nil {
+		return nil, errTooFewStores("the default protection", UsualStores, stores)
+	}
+	settings := overlay(&varvepb.Settings{
+		Protection:     new(block.Auto),
+		Copies:         usualCopies(),
+		Stripe:         usualStripe(),
+		BlockSize:      new(uint32(block.MaxBytes)),
+		MaxStagedBytes: new(uint64(defaultStagedBytes)),
+	}, asked)
+	return settings, checkSettings(settings, asked, stores)
+}
+
+// Notes tell an owner where auto gives less than it usually does.
+func Notes(s *varvepb.Settings) (notes []string) {
+	note := func(blocks string, scheme, usual *block.Scheme) {
+		if s.GetProtection() == block.Auto && block.Width(scheme) < block.Width(usual) {
+			notes = append(notes, fmt.Sprintf("%s blocks are kept as %s, which survives the loss of %d; the usual %s needs %d stores",
+				blocks, block.FormatScheme(scheme), scheme.GetParity(), block.FormatScheme(usual), block.Width(usual)))
+		}
+	}
+	note("small", s.GetCopies(), usualCopies())
+	note("large", s.GetStripe(), usualStripe())
+	return notes
+}
+
+func overlay(base, change *varvepb.Settings) *varvepb.Settings {
+	if change == nil {
+		return base
+	}
+	return &varvepb.Settings{
+		Protection:     cmp.Or(change.Protection, base.Protection),
+		Copies:         cmp.Or(change.Copies, base.Copies),
+		Stripe:         cmp.Or(change.Stripe, base.Stripe),
+		BlockSize:      cmp.Or(change.BlockSize, base.BlockSize),
+		KeepVersions:   cmp.Or(change.KeepVersions, base.KeepVersions),
+		KeepForMs:      cmp.Or(change.KeepForMs, base.KeepForMs),
+		MaxStagedBytes: cmp.Or(change.MaxStagedBytes, base.MaxStagedBytes),
+		KeepKeysForMs:  cmp.Or(change.KeepKeysForMs, base.KeepKeysForMs),
+	}
+}
+
+// checkSettings wants room for the schemes that the namespace writes with, and for any other that the change names.
+func checkSettings(s, change *varvepb.Settings, stores int) error {
+	switch {
+	case s.GetBlockSize() < minBlockBytes || s.GetBlockSize() > block.MaxBytes:
+		return errs.New(errs.Invalid, "a block size is between %d and %d bytes", minBlockBytes, block.MaxBytes)
+	case s.GetMaxStagedBytes() < minStagedBytes:
+		return errs.New(errs.Invalid, "the limit on staged bytes is at least %d", minStagedBytes)
+	case s.Copies.GetData() != 1 || !block.ValidScheme(s.Copies) || !block.ValidScheme(s.Stripe):
+		return errs.New(errs.Invalid, "copies have one data shard, a stripe has at least one, and neither has over %d shards", block.MaxWidth)
+	}
+	if err := CheckProtection(s, s.GetProtection()); err != nil {
+		return err
+	}
+	for _, scheme := range append(block.SchemesInUse(s), change.GetCopies(), change.GetStripe()) {
+		if block.Width(scheme) > stores {
+			return errTooFewStores(block.FormatScheme(scheme), block.Width(scheme), stores)
+		}
+	}
+	return nil
+}
+
+// recodes reports whether a namespace with these settings has a stripe that its copies should become.
+func recodes(s *varvepb.Settings) bool {
+	return s.GetProtection() != block.Replicated && s.GetStripe().GetData() > 1 && s.Stripe.Parity >= s.GetCopies().GetParity()
+}
+
+// CheckProtection reports why a namespace with these settings cannot give a protection.
+func CheckProtection(s *varvepb.Settings, protection string) error {
+	if protection == block.Erasure && s.GetStripe().GetData() == 1 {
+		return errs.New(errs.Invalid, "the namespace has no stripe, only copies; give it one, such as 6+3, when the cluster has the stores")
+	}
+	return block.CheckProtection(protection)
+}
+
+// configure changes the settings. Blocks that are already stored are never made weaker.
+func (s step) configure(change *varvepb.Settings) *pb.Result {
+	settings := overlay(s.header.Settings, change)
+	if settings.GetBlockSize() != s.header.Settings.GetBlockSize() {
+		return failed(errs.New(errs.Invalid, "a namespace's block size is fixed when it is created"))
+	}
+	if err := checkSettings(settings, change, s.stores.machines); err != nil {
+		return failed(err)
+	}
+	if s.header.PackBytes > 0 && raises(s.header.Settings, settings) {
+		s.header.RaisedIndex = s.index
+	}
+	s.header.Settings, s.header.SettingsIndex, s.header.NextExpiryMs = settings, s.index, 0
+	return succeeded(s.header.Head)
+}

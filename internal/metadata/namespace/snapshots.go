@@ -1,0 +1,80 @@
+package namespace
+
+import (
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const snapshotsPerPage = 1000
+
+func readSnapshot(rows *tables.Reader, name string) (*pb.Snapshot, error) {
+	snapshot := &pb.Snapshot{}
+	switch found := rows.Get(textKey(tableSnapshots, name), snapshot); {
+	case !found && namesBranch(rows, name):
+		return nil, errs.New(errs.Invalid, "%q is a branch's name, and a version or a snapshot is needed here: a branch has no history of its own", name)
+	case !found:
+		return nil, errs.New(errs.NotFound, "there is no snapshot or branch %q", name)
+	case snapshot.Deleted:
+		return nil, errs.New(errs.NotFound, "the snapshot %q has been removed", name)
+	}
+	return snapshot, nil
+}
+
+// createSnapshot touches no block. A name is given once, so that a citation cannot come to mean other bytes.
+func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
+	if !names.IsName(create.GetName()) {
+		return failed(errs.New(errs.Invalid, "%.80q cannot name a snapshot", create.GetName()))
+	}
+	key, earlier := textKey(tableSnapshots, create.GetName()), &pb.Snapshot{}
+	if s.rows.Get(key, earlier) {
+		return failed(errs.New(errs.Conflict, "the name %q was given to version %d, and a snapshot's name is never used again",
+			create.GetName(), earlier.Version))
+	}
+	if namesBranch(s.rows, create.GetName()) {
+		return failed(errs.New(errs.Conflict, "the name %q was given to a branch, and so can never be a snapshot's", create.GetName()))
+	}
+	version, err := resolve(s.rows, s.header, create.GetRef())
+	if err != nil {
+		return failed(err)
+	}
+	pin := s.pin(version, false)
+	s.batch.Put(key, &pb.Snapshot{Version: version, UnixMs: s.unixMs, CommittedUnixMs: pin.Version.GetUnixMs()})
+	s.header.Snapshots++
+	s.header.HadSnapshot = true
+	return succeeded(version)
+}
+
+func (s step) deleteSnapshot(del *pb.DeleteSnapshot) *pb.Result {
+	snapshot, err := readSnapshot(s.rows, del.GetName())
+	if err != nil {
+		return failed(err)
+	}
+	snapshot.Deleted = true
+	s.batch.Put(textKey(tableSnapshots, del.GetName()), snapshot)
+	s.header.Snapshots--
+	s.unpin(snapshot.Version, false)
+	return succeeded(snapshot.Version)
+}
+
+func listSnapshots(rows *tables.Reader, from string) *varvepb.ListSnapshotsResponse {
+	page := &varvepb.ListSnapshotsResponse{}
+	cursor := rows.ScanPrefix(tableKey(tableSnapshots))
+	defer cursor.Close()
+	cursor.Seek(textKey(tableSnapshots, from))
+	for seen := 0; cursor.Valid(); cursor.Next() {
+		name, snapshot := string(cursor.Key()[1:]), &pb.Snapshot{}
+		if seen++; seen > snapshotsPerPage {
+			page.Next = name
+			break
+		}
+		if cursor.Read(snapshot); !snapshot.Deleted {
+			page.Snapshots = append(page.Snapshots, &varvepb.Snapshot{
+				Name: name, Version: snapshot.Version, CreatedUnixMs: snapshot.UnixMs, CommittedUnixMs: snapshot.CommittedUnixMs,
+			})
+		}
+	}
+	return page
+}

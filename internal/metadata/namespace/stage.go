@@ -1,0 +1,291 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// maxWorking bounds the transactions that have jobs.
+const maxWorking = 256
+
+// stage writes to a transaction: its packs enter the state, and its changes become intents, or else jobs.
+func (s step) stage(commit *pb.Commit) *pb.Result {
+	lease, err := s.use(commit.Transaction)
+	if err != nil {
+		return failed(err)
+	}
+	t := lease.Transaction
+	switch {
+	case t.Kind == pb.Transaction_KIND_READ_ONLY:
+		return failed(errs.New(errs.Invalid, "%s is read-only", t.Ref))
+	case t.Upload != nil && slices.ContainsFunc(commit.Changes, notAPart):
+		return failed(errUpload(t.Ref))
+	case t.Commit != nil:
+		return failed(errs.New(errs.Conflict, "%s is committing, and takes no more writes", t.Ref))
+	case t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0:
+		return failed(errBusy(t.Ref))
+	case t.Branch && t.Failure != nil:
+		told := failed(t.Failure)
+		t.Failure = nil
+		return told
+	}
+	s.nameChanges(t, commit.Changes)
+	p, jobs, err := s.planStage(lease, commit.Changes)
+	if err != nil && (t.Kind == pb.Transaction_KIND_LONG || errs.Is(err, errs.Overloaded)) {
+		return failed(err)
+	}
+	if err == nil && t.Failure == nil {
+		if refused := s.gateCommit(commit, lease.Id); refused != nil {
+			return refused
+		}
+		s.enterCommit(commit)
+		s.hold(lease, commit)
+		s.addJobs(lease, jobs)
+		p.markConditions(commit.Changes)
+		err = s.intend(lease, p)
+		for _, change := range commit.Changes {
+			s.claim(lease, change)
+		}
+	}
+	if t.Kind == pb.Transaction_KIND_LONG {
+		addRemovals(t, commit.Changes)
+	} else {
+		t.Fingerprint = addChanges(t.Fingerprint, commit.Changes)
+	}
+	s.fail(lease, err)
+	return succeeded(0)
+}
+
+// planStage plans what fits this entry, and returns the rest as jobs, with their sources made versions.
+func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []*pb.Job, err error) {
+	var large []*pb.Change
+	if lease.Transaction.Kind == pb.Transaction_KIND_SPILL {
+		large = slices.DeleteFunc(slices.Clone(changes), func(c *pb.Change) bool { return !recursive(c) })
+		changes = slices.DeleteFunc(slices.Clone(changes), recursive)
+	}
+	p = s.planFor(lease, piecesPerEntry)
+	if err = p.addAll(changes); errors.Is(err, errPlanFull) {
+		// A job would read what it, or its neighbours in the request, had already written.
+		if len(changes) > 1 || overlaps(changes[0].Change) {
+			refusal := errs.New(errs.Invalid, "in a transaction, a change to so many files must come alone, and not write where it reads")
+			refusal.SendAlone = len(changes) > 1
+			return nil, nil, refusal
+		}
+		// To fail a condition in mid-job would cost the transaction all that it has written.
+		if changes[0].Change.IfVersion != nil {
+			return nil, nil, cmp.Or(p.verdict(), error(errs.New(errs.Invalid, "in a transaction, a change to so many files takes no condition")))
+		}
+		p, large, err = s.planFor(lease, 0), changes, p.verdict()
+	}
+	switch waiting := len(lease.Transaction.Jobs); {
+	case err != nil || len(large) == 0:
+	case waiting+len(large) > MaxPieceChanges:
+		err = errBusy(lease.Transaction.Ref)
+	case waiting == 0 && len(s.header.Working) >= maxWorking:
+		err = errs.New(errs.Overloaded, "the namespace is at work on too many large changes")
+	}
+	for i := 0; i < len(large) && err == nil; i++ {
+		change := large[i].Change.CloneVT()
+		err = s.fixSource(change)
+		if lease.Transaction.Kind == pb.Transaction_KIND_LONG {
+			// It has been accepted, and to fail now would cost the transaction all that it has written.
+			excuseAbsence(change)
+		}
+		jobs = append(jobs, &pb.Job{Change: change, Id: large[i].Id})
+	}
+	return p, jobs, err
+}
+
+// planFor begins a plan of a transaction's writes. A spill's changes are one commit's, and so do not see each other.
+func (s step) planFor(lease *pb.Lease, pieces int) *plan {
+	if lease.Transaction.Kind == pb.Transaction_KIND_LONG {
+		return s.newPlan(treeOf(s.rows, s.header, lease), pieces)
+	}
+	p := s.newPlan(treeAt(s.rows, s.header, lease.Transaction.Base), pieces)
+	p.deferred = true
+	return p
+}
+
+func overlaps(change *varvepb.Change) bool {
+	from := change.GetCopy()
+	return from != nil && from.FromRef == "" && (strings.HasPrefix(from.From, change.Path) || strings.HasPrefix(change.Path, from.From))
+}
+
+// fixSource replaces a snapshot's name by its version, which the job can pin.
+func (s step) fixSource(change *varvepb.Change) error {
+	if sourceRef(change) == "" {
+		return nil
+	}
+	version, err := resolve(s.rows, s.header, sourceRef(change))
+	if from := change.GetCopy(); from != nil {
+		from.FromRef = names.VersionRef(version)
+	} else {
+		change.GetRestore().FromRef = names.VersionRef(version)
+	}
+	return err
+}
+
+// excuseAbsence lets the rest of a job find no file.
+func excuseAbsence(change *varvepb.Change) {
+	if from := change.GetCopy(); from != nil {
+		from.MissingOk = true
+	} else if gone := change.GetDelete(); gone != nil {
+		gone.MissingOk = true
+	}
+}
+
+func (s step) addJobs(lease *pb.Lease, jobs []*pb.Job) {
+	t := lease.Transaction
+	if len(jobs) > 0 && len(t.Jobs) == 0 {
+		s.header.Working = append(s.header.Working, lease.Id)
+	}
+	for _, job := range jobs {
+		if source, _ := names.ParseRef(sourceRef(job.Change)); source.Numbered && !slices.Contains(t.Pinned, source.Version) {
+			t.Pinned = append(t.Pinned, source.Version)
+			s.pin(source.Version, false)
+		}
+		t.Jobs = append(t.Jobs, job)
+	}
+}
+
+// hold counts a write's packs as the transaction's staged bytes; a branch's are simply stored. If they came ahead of
+// their changes, the transaction holds their blocks until it ends.
+func (s step) hold(lease *pb.Lease, commit *pb.Commit) {
+	for _, pack := range commit.Packs {
+		if !lease.Transaction.Branch {
+			lease.BudgetBytes += uint64(pack.Size)
+		}
+		for _, b := range pack.Blocks {
+			if key := numberTextKey(tableHolds, lease.Id, b.Sha256); len(commit.Changes) == 0 && !marked(s.rows, key) {
+				s.batch.Put(key, &pb.Mark{})
+				s.changeBlock(b.Sha256).References++
+			}
+		}
+	}
+}
+
+// claim notes what a change rests on. For a long transaction that is a folder which it empties or restores: a file that
+// another commit adds there is then a conflict, and not a stowaway. A spill claims all that it reads of the newest
+// version, and keeps the change, to plan it again.
+func (s step) claim(lease *pb.Lease, c *pb.Change) {
+	t, change := lease.Transaction, c.Change
+	if len(c.Id) > 0 {
+		kept := change.CloneVT()
+		s.fail(lease, s.fixSource(kept))
+		s.batch.Put(numberTextKey(tableChanges, lease.Id, c.Id), kept)
+	}
+	if len(c.Id) > 0 || change.Recursive && (change.GetCopy() == nil || change.GetCopy().Move) {
+		s.batch.Put(numberTextKey(tableClaims, lease.Id, sourcePath(change)), &pb.Mark{})
+	}
+	t.Restores = t.Restores || change.GetRestore() != nil
+}
+
+// intend writes a plan's edits as intents. In a long transaction a later write replaces an earlier one.
+// In a spill a write wins over a deletion, and two writes are an error.
+func (s step) intend(lease *pb.Lease, p *plan) error {
+	t := lease.Transaction
+	for _, path := range p.paths() {
+		e, old := p.edits[path], s.intentAt(lease.Id, path)
+		intent := &pb.Intent{File: e.after, IfVersion: e.ifVersion, Uploaded: e.uploaded, ChangeId: e.changeID}
+		switch {
+		case t.Kind == pb.Transaction_KIND_LONG:
+			s.release(old.GetFile())
+			if old.GetSummed() {
+				addFile(t, -1, path, old.File)
+			}
+			if intent.Summed = e.after != nil && !e.restored; intent.Summed {
+				addFile(t, 1, path, e.after)
+			}
+			if e.after != nil {
+				e.after.UnixMs = s.unixMs
+			}
+			rewrite(t, path, old, intent, e.conditional)
+		case old.GetFile() != nil && e.after != nil:
+			return errWrittenTwice(path)
+		case old.GetFile() != nil:
+			intent = old
+		}
+		intent.Deletes = t.Kind == pb.Transaction_KIND_SPILL && (e.deletes || old.GetDeletes())
+		s.reference(e.after)
+		s.replaceIntent(lease, path, old, intent)
+	}
+	return nil
+}
+
+// intentAt is nil if the transaction has no intent on the path.
+func (s step) intentAt(lease uint64, path string) *pb.Intent {
+	if intent := (&pb.Intent{}); s.rows.Get(numberTextKey(tableIntents, lease, path), intent) {
+		return intent
+	}
+	return nil
+}
+
+// replaceIntent keeps the counts true, and leaves references to its caller. Either intent may be nil.
+func (s step) replaceIntent(lease *pb.Lease, path string, old, intent *pb.Intent) {
+	if old != nil {
+		lease.Transaction.Intents--
+	}
+	if key := numberTextKey(tableIntents, lease.Id, path); intent == nil {
+		s.batch.Delete(key)
+	} else {
+		s.batch.Put(key, intent)
+		lease.Transaction.Intents++
+	}
+	if l := s.header.StagedCommit; l.GetLease() == lease.Id && checked(l, path) {
+		file := s.head().file(path)
+		tally(l, -1, old, file)
+		tally(l, 1, intent, file)
+	}
+}
+
+// fail dooms a transaction, part of whose change could not be carried out. A branch is worth more than that.
+func (s step) fail(lease *pb.Lease, err error) {
+	switch t := lease.Transaction; {
+	case err == nil || t.Failure != nil:
+	case t.Branch:
+		t.Failure = errStopped(t.Ref, errs.From(err, errs.Invalid))
+	case t.Kind == pb.Transaction_KIND_LONG:
+		s.discard(lease, errs.From(err, errs.Invalid))
+	default:
+		t.Failure, t.Jobs, s.header.Working = errs.From(err, errs.Invalid), nil, without(s.header.Working, lease.Id)
+	}
+}
+
+// work does a piece of the jobs, taking the transactions in turn.
+func (s step) work() {
+	for b := s.budget(); len(s.header.Working) > 0 && !b.spent(); {
+		s.workOnce()
+	}
+}
+
+func (s step) workOnce() {
+	lease := s.leases.open[s.header.Working[0]]
+	t := lease.Transaction
+	s.leases.renew(lease, s.header.LoggedMs)
+	p := s.planFor(lease, 1)
+	err := p.add(&pb.Change{Change: t.Jobs[0].Change, Id: t.Jobs[0].Id}, t.Jobs[0].From)
+	if errors.Is(err, errPlanFull) {
+		if t.Jobs[0].From, err = p.rest, nil; len(p.edits) > 0 {
+			excuseAbsence(t.Jobs[0].Change)
+		}
+	} else {
+		t.Jobs = t.Jobs[1:]
+	}
+	if s.header.Working = s.header.Working[1:]; len(t.Jobs) > 0 {
+		s.header.Working = append(s.header.Working, lease.Id)
+	}
+	if err == nil {
+		err = p.verdict()
+	}
+	if err == nil {
+		err = s.intend(lease, p)
+	}
+	s.fail(lease, err)
+}

@@ -1,0 +1,236 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	maxCommitting = 256
+	// A commit waits this long for upkeep to mend its packs, and names at most so many at a time.
+	mendPatienceMs = 15_000
+	maxPacksToMend = 256
+	// workPerIntent is about what one costs to check and to fold.
+	workPerIntent = 16
+)
+
+// commitTransaction commits a small transaction at once, and has a large one wait its turn to commit.
+func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.RequestId) *pb.Result {
+	ref := commit.GetTransaction()
+	if err := cmp.Or(CheckOptions(commit.GetOptions()), checkOnConflict(commit.GetOnConflict())); err != nil {
+		return failed(err)
+	}
+	switch fate, err := readFate(s.rows, s.header, ref); {
+	case fate == nil:
+		return failed(errs.New(errs.Unknown, "%s", errs.From(err, errs.Unknown).Message))
+	case fate.Version != 0:
+		return replayed(fate.Version)
+	}
+	lease, err := s.use(ref)
+	if errs.Is(err, errs.NotFound) && strings.HasPrefix(ref, spillPrefix) {
+		// Its client knows of no transaction, and would take not_found for news of its paths.
+		err = errs.New(errs.Unavailable, "the commit's pieces were let go before it was complete; nothing was applied")
+	}
+	if err != nil {
+		return failed(err)
+	}
+	t := lease.Transaction
+	switch {
+	case t.Kind == pb.Transaction_KIND_READ_ONLY:
+		return failed(errs.New(errs.Invalid, "%s is read-only; abort it", ref))
+	case t.Upload != nil:
+		return failed(errUpload(ref))
+	case t.Commit != nil:
+		return failed(errBusy(ref))
+	}
+	options := cmp.Or(commit.Options, &varvepb.CommitOptions{})
+	options.RequestId, options.Author = id, cmp.Or(options.Author, t.Author)
+	t.OnConflict = commit.OnConflict
+	if result := s.commitAtOnce(lease, options); result != nil {
+		return result
+	}
+	if len(s.header.Committing) >= maxCommitting {
+		return failed(errs.New(errs.Overloaded, "too many large commits are waiting; nothing was applied"))
+	}
+	t.Commit, s.header.Committing = options, append(s.header.Committing, lease.Id)
+	return failed(errStillChecking())
+}
+
+// dropUnusedSpill follows every answer to a commit. A spill serves one attempt, so if it is still open and does not wait to
+// commit, its request was answered without it, as a repeated one is, and nobody will come back for it.
+func (s step) dropUnusedSpill(commit *pb.CommitTransaction) {
+	if !strings.HasPrefix(commit.GetTransaction(), spillPrefix) {
+		return
+	}
+	fate, _ := readFate(s.rows, s.header, commit.Transaction)
+	if lease := s.leases.open[fate.GetLease()]; lease != nil && lease.Transaction.Commit == nil {
+		s.discard(lease, nil)
+	}
+}
+
+// commitAtOnce is nil if the transaction needs more than this entry.
+func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions) *pb.Result {
+	t, l, b := lease.Transaction, &pb.StagedCommit{Lease: lease.Id}, s.budget()
+	if t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 {
+		return nil // Its fingerprint is not complete.
+	}
+	if result := s.prejudgeTransaction(lease, options); result != nil {
+		return result
+	}
+	b.until += (piecesPerEntry - 1) * s.pieceWork
+	if len(t.Jobs) > 0 || t.Intents*workPerIntent > uint64(piecesPerEntry*s.pieceWork) {
+		return nil
+	}
+	if done := s.check(l, lease, b); hasLost(l, t) {
+		return s.lose(lease, l)
+	} else if !done {
+		return nil
+	}
+	if s.holdsUp(s.intendedPaths(lease.Id)) {
+		if t.Kind == pb.Transaction_KIND_SPILL {
+			return nil // It serves one attempt, and so waits its turn.
+		}
+		return failed(errHeldUp())
+	}
+	if result := s.refuseEmpty(lease); result != nil {
+		return result
+	}
+	s.publish(lease, l, options)
+	intents := s.rows.ScanPrefix(numberKey(tableIntents, lease.Id))
+	defer intents.Close()
+	for ; intents.Valid(); intents.Next() {
+		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
+		intents.Read(intent)
+		if !intent.Yields {
+			s.meetStagedCommit(path, s.head().file(path), intent.File)
+		}
+		s.fold(l, path, intent)
+	}
+	return succeeded(l.Version)
+}
+
+// prejudgeTransaction answers a commit that is decided without looking at its intents, and is else nil.
+func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOptions) *pb.Result {
+	t := lease.Transaction
+	result := s.prejudge(options, fingerprintOf(t))
+	switch {
+	case result != nil:
+	case t.Failure != nil:
+		result, t.Failure = failed(t.Failure), nil
+	default:
+		return nil
+	}
+	s.conclude(lease, result)
+	return result
+}
+
+// refuseEmpty answers a spill that has been checked and turns out to change nothing, and is else nil.
+func (s step) refuseEmpty(lease *pb.Lease) *pb.Result {
+	if t := lease.Transaction; t.Kind != pb.Transaction_KIND_SPILL || t.Intents > 0 || t.Restores {
+		return nil
+	}
+	result := failed(errNothingToCommit())
+	s.conclude(lease, result)
+	return result
+}
+
+// conclude follows a commit that made no version. A client's transaction stays open if it might yet
+// commit with other options, or later.
+func (s step) conclude(lease *pb.Lease, result *pb.Result) {
+	t := lease.Transaction
+	if t.Commit != nil {
+		s.stopWaiting(lease, result)
+	}
+	if result.Outcome != nil {
+		s.addCleanup(numberKey(tableIntents, lease.Id))
+		s.end(lease, &pb.Fate{Version: result.Outcome.Version})
+	} else if t.Kind == pb.Transaction_KIND_SPILL {
+		s.discard(lease, nil)
+	}
+}
+
+// stopWaiting answers the request that a transaction has waited to commit for.
+func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
+	s.recordLate(lease.Transaction.Commit.RequestId, result)
+	lease.Transaction.Commit, s.header.Committing = nil, without(s.header.Committing, lease.Id)
+	s.leases.renew(lease, s.header.LoggedMs)
+	if l := s.header.StagedCommit; l.GetLease() == lease.Id && l.Version == 0 {
+		s.header.StagedCommit = nil
+	}
+}
+
+// publish makes the version. It costs the same however many intents there are.
+func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.CommitOptions) {
+	s.newVersion(options, fingerprintOf(lease.Transaction), l.Changes, false)
+	s.header.Files += uint64(l.Files)
+	s.header.Bytes += uint64(l.Bytes)
+	l.Version, l.UnixMs, l.From = s.header.Head, s.unixMs, ""
+	if lease.Transaction.Commit != nil {
+		s.stopWaiting(lease, succeeded(l.Version))
+	}
+	s.end(lease, &pb.Fate{Version: l.Version})
+}
+
+// advanceStagedCommit does a piece of the staged commit, or starts the next.
+func (s step) advanceStagedCommit() {
+	h := s.header
+	if h.StagedCommit == nil {
+		ready := slices.IndexFunc(h.Committing, func(id uint64) bool { return len(s.leases.open[id].Transaction.Jobs) == 0 })
+		if ready < 0 {
+			return
+		}
+		h.StagedCommit = &pb.StagedCommit{Lease: h.Committing[ready]}
+	}
+	l := h.StagedCommit
+	if l.Version != 0 {
+		s.foldSome(l, s.budget())
+		return
+	}
+	lease := s.leases.open[l.Lease]
+	t := lease.Transaction
+	if s.replan(lease, l); s.prejudgeTransaction(lease, t.Commit) != nil || len(l.Stale) > 0 {
+		return
+	}
+	switch done := s.check(l, lease, s.budget()); {
+	case hasLost(l, t):
+		s.lose(lease, l)
+	case done && s.refuseEmpty(lease) == nil:
+		s.publish(lease, l, t.Commit)
+	case len(l.Mend) > 0 && h.LoggedMs > l.StalledMs+mendPatienceMs:
+		s.conclude(lease, failed(errs.New(errs.Unavailable,
+			"some of the uploaded bytes are on stores that are down, and could not be stored again; nothing was applied")))
+	}
+}
+
+// fold moves a committed intent into the tables, references and all. No reader can tell.
+func (s step) fold(l *pb.StagedCommit, path string, intent *pb.Intent) {
+	s.batch.Delete(numberTextKey(tableIntents, l.Lease, path))
+	if intent.Yields {
+		s.release(intent.File)
+		return
+	}
+	before := &pb.File{}
+	if !s.rows.Get(textKey(tableFiles, path), before) {
+		before = nil
+	}
+	s.change(path, before, intent.File, layer{birth: l.Version, unixMs: l.UnixMs})
+}
+
+func (s step) foldSome(l *pb.StagedCommit, b budget) {
+	intents := s.rows.Scan(numberTextKey(tableIntents, l.Lease, l.From), numberKey(tableIntents, l.Lease+1))
+	defer intents.Close()
+	for ; intents.Valid(); intents.Next() {
+		intent := &pb.Intent{}
+		intents.Read(intent)
+		l.From = pathOf(intents, numberedBytes, 0)
+		if s.fold(l, l.From, intent); b.spent() {
+			return
+		}
+	}
+	s.header.StagedCommit = nil
+}

@@ -1,0 +1,207 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// stores is what the log has been told of nodes. The gate goes by this and never by the map, so that
+// a pack and the loss of one of its nodes have one order (rule 3).
+type stores struct {
+	byNode map[uint32]*pb.Store
+	// byZone counts the machines with a store that is there to stay, be it up or down, and machines all that have one.
+	byZone   map[string]int
+	machines int
+	// anyReplaced is set once some node has come back without its disk.
+	anyReplaced bool
+	down        int
+	// crashIndex is the newest of the stores that are up.
+	crashIndex uint64
+}
+
+func newStores(told []*pb.Store) stores {
+	s := stores{byNode: map[uint32]*pb.Store{}}
+	for _, store := range told {
+		s.byNode[store.Node] = store
+	}
+	s.count()
+	return s
+}
+
+func loadStores(rows *tables.Reader) stores {
+	var told []*pb.Store
+	cursor := rows.ScanPrefix(tableKey(tableStores))
+	defer cursor.Close()
+	for ; cursor.Valid(); cursor.Next() {
+		told = append(told, &pb.Store{})
+		cursor.Read(told[len(told)-1])
+	}
+	return newStores(told)
+}
+
+// count brings all else up to date with byNode.
+func (s *stores) count() {
+	type machine struct {
+		zone, name string
+		node       uint32
+	}
+	*s = stores{byNode: s.byNode, byZone: map[string]int{}}
+	machines := map[machine]bool{}
+	for _, store := range s.byNode {
+		s.anyReplaced = s.anyReplaced || store.Incarnation > 1
+		if store.Down {
+			s.down++
+		} else {
+			s.crashIndex = max(s.crashIndex, store.CrashIndex)
+		}
+		m := machine{zone: store.Zone, name: store.Machine}
+		if m.name == "" {
+			m.node = store.Node
+		}
+		if !store.Absent {
+			machines[m] = machines[m] || staying(store)
+		}
+	}
+	s.machines = len(machines)
+	for m, stays := range machines {
+		if stays {
+			s.byZone[m.zone]++
+		}
+	}
+}
+
+func staying(store *pb.Store) bool { return !store.Absent && !store.WrittenOff && !store.Draining }
+
+func (s *stores) stayingBeside(newcomer *pb.Store) (count uint64) {
+	for _, store := range s.byNode {
+		if store.Node != newcomer.Node && store.Cell == newcomer.Cell && staying(store) {
+			count++
+		}
+	}
+	return count
+}
+
+// exposes reports whether the loss of a zone could destroy a pack of one scheme, and not one of the scheme that it had.
+func (s *stores) exposes(had, scheme *block.Scheme) bool {
+	survives := func(scheme *block.Scheme) bool { return block.ZoneLimit(scheme, s.byZone) <= int(scheme.GetParity()) }
+	return survives(had) && !survives(scheme)
+}
+
+func sameMachine(a, b *pb.Store) bool {
+	return a.Node == b.Node || a.Machine != "" && a.Machine == b.Machine
+}
+
+func (s step) tellStores(tell *pb.TellStores) *pb.Result {
+	for _, store := range tell.GetStores() {
+		if old := s.stores.byNode[store.Node]; (old == nil || old.Epoch < store.Epoch) && mayFollow(old, store) {
+			s.learn(old, store)
+		}
+	}
+	s.stores.count()
+	if tell.GetSince() <= s.header.NodesEpoch {
+		s.header.NodesEpoch = max(s.header.NodesEpoch, tell.GetEpoch())
+	}
+	return &pb.Result{}
+}
+
+// mayFollow reports whether a map could hold this news. Incarnations count up from 1, and each keeps its roles.
+func mayFollow(old, store *pb.Store) bool {
+	return store.Incarnation > old.GetIncarnation() || old != nil && store.Incarnation == old.Incarnation && store.Absent == old.Absent
+}
+
+// learn takes news of a node, and notes what it may call for. Being noted here is what queues repair.
+func (s step) learn(old, store *pb.Store) {
+	h := s.header
+	if old.GetIncarnation() != store.Incarnation {
+		// A new disk inherits nothing.
+		store.JoinedIndex, store.CrashIndex, store.JoinedAmong = s.index, 0, 0
+		if h.PackBytes > 0 {
+			store.JoinedAmong = 1 + s.stores.stayingBeside(store)
+		}
+	} else {
+		store.JoinedIndex, store.CrashIndex, store.JoinedAmong = old.JoinedIndex, old.CrashIndex, old.JoinedAmong
+	}
+	crashed := store.Crashes > 0 && (store.JoinedIndex == s.index || store.Crashes > old.Crashes)
+	if crashed && !store.Absent && (old.GetLayouts() > 0 || len(s.leases.open) > 0) {
+		store.CrashIndex = s.index
+	}
+	store.Layouts, store.Used = old.GetLayouts(), old.GetUsed()
+	moved := store.JoinedIndex == s.index || store.Down != old.Down || store.WrittenOff != old.WrittenOff || store.Draining != old.Draining
+	if moved && troubles(h, old, store) {
+		h.TroubleIndex = s.index
+	}
+	if moved && store.Layouts > 0 && (store.Down || store.Incarnation > 1) {
+		s.recheckStagedCommit()
+	}
+	s.putStore(store)
+}
+
+// troubles reports whether news of a node can change what packs need, or what can be done for them. A store that enters
+// service may be owed shards, or leave a zone crowded. One that comes back may be the place that repair was waiting for.
+func troubles(h *pb.Header, old, store *pb.Store) bool {
+	enters := staying(store) && (old.GetIncarnation() != store.Incarnation || !staying(old))
+	awaited := staying(store) && !store.Down && (h.TroubleIndex > h.MendedIndex || h.FaultyPacks > 0)
+	return old.GetLayouts() > 0 || h.PackBytes > 0 && (enters || awaited)
+}
+
+// Concerns reports whether an idle namespace must be woken for some news of nodes. Other news can wait for its next entry:
+// the gate needs it only when a pack enters, and a pack that enters on old news makes its nodes a concern (rule 3).
+// A drain concerns all, since it is over only when no gate can let a shard in.
+func Concerns(rows *tables.Reader, news []*pb.Store) bool {
+	h := readHeader(rows)
+	return slices.ContainsFunc(news, func(store *pb.Store) bool {
+		if store.Draining || h.PackBytes == 0 {
+			return store.Draining
+		}
+		old := &pb.Store{}
+		rows.Get(numberKey(tableStores, uint64(store.Node)), old)
+		return troubles(h, old, store)
+	})
+}
+
+func (s step) putStore(store *pb.Store) {
+	s.stores.byNode[store.Node] = store
+	s.batch.Put(numberKey(tableStores, uint64(store.Node)), store)
+}
+
+// recheckStagedCommit follows a loss, after which packs that a commit has already found whole may be so no longer.
+func (s step) recheckStagedCommit() {
+	if l := s.header.StagedCommit; l != nil && l.Version == 0 {
+		s.header.StagedCommit = &pb.StagedCommit{Lease: l.Lease, Stale: l.Stale}
+	}
+}
+
+// gone reports whether a shard's disk is known never to come back.
+func (s *stores) gone(shard *blockpb.Shard) bool {
+	return s.byNode[shard.Node].GetIncarnation() > shard.Incarnation
+}
+
+// lost reports whether a shard is gone or faulty.
+func (s *stores) lost(shard *blockpb.Shard) bool { return shard.Faulty || s.gone(shard) }
+
+// missing reports whether a shard is lost, or on a node that is down.
+func (s *stores) missing(shard *blockpb.Shard) bool {
+	return s.lost(shard) || s.byNode[shard.Node].GetDown()
+}
+
+func (s *stores) whole(pack *blockpb.Pack) bool {
+	return !slices.ContainsFunc(pack.GetShards(), s.missing)
+}
+
+// beyondParity reports whether the pack has more such shards than it can do without.
+func beyondParity(pack *blockpb.Pack, such func(*blockpb.Shard) bool) bool {
+	return countShards(pack, such) > pack.GetScheme().GetParity()
+}
+
+func countShards(pack *blockpb.Pack, such func(*blockpb.Shard) bool) (count uint32) {
+	for _, shard := range pack.GetShards() {
+		if such(shard) {
+			count++
+		}
+	}
+	return count
+}

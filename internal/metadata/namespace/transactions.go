@@ -1,0 +1,264 @@
+package namespace
+
+import (
+	"cmp"
+	"encoding/base32"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	minTransactionLifeMs = 1000
+	maxTransactionLifeMs = 30 * 24 * 3600_000
+
+	// A fate is remembered for at least this long after its transaction began.
+	fateLifeMs = 24 * 3600_000
+
+	// spillPrefix begins no ref that a client can use, since a spill is only a part of its commit until its gateway says.
+	spillPrefix = "_spill-"
+
+	// A ref is 40 bits: its transaction's number, multiplied so that neighbours look unlike and a slip of
+	// the hand finds none, plus the namespace's salt. These two are each other's inverses, modulo 2^40.
+	refBytes      = 5
+	refMask       = 1<<(8*refBytes) - 1
+	refMultiplier = 0x9e3779b97f
+	refInverse    = 0x4c19bc067f
+)
+
+func refEncoding() *base32.Encoding { return base32.NewEncoding("0123456789abcdefghjkmnpqrstvwxyz") }
+
+func refOf(h *pb.Header, prefix string, number uint64) string {
+	bits := binary.BigEndian.AppendUint64(nil, number*refMultiplier+h.RefSalt)
+	return prefix + refEncoding().EncodeToString(bits[8-refBytes:])
+}
+
+// numberOfRef tells a transaction that has left no row from one that never was, for which it is 0.
+func numberOfRef(h *pb.Header, ref string) uint64 {
+	_, digits, _ := strings.Cut(ref, "-")
+	bits, err := refEncoding().AppendDecode(make([]byte, 8-refBytes), []byte(digits))
+	if err != nil || len(bits) != 8 {
+		return 0
+	}
+	number := (binary.BigEndian.Uint64(bits) - h.RefSalt) * refInverse & refMask
+	if number > h.TransactionsBegun {
+		return 0
+	}
+	return number
+}
+
+func (s step) begin(begin *pb.Begin) *pb.Result {
+	readOnly := begin.GetKind() == pb.Transaction_KIND_READ_ONLY
+	switch {
+	case len(s.leases.open) >= maxOpenLeases-leasesKept || readOnly && len(s.leases.open) >= maxOpenLeases/2:
+		return failed(errTooManyLeases())
+	case begin.GetBranch() != "":
+		return s.beginBranch(begin)
+	case begin.GetLifeMs() < minTransactionLifeMs || begin.LifeMs > maxTransactionLifeMs:
+		return failed(errs.New(errs.Invalid, "a transaction may idle for between a second and 30 days"))
+	case begin.Ref != "" && !readOnly:
+		return failed(errs.New(errs.Invalid, "a transaction that writes begins at the newest version"))
+	case begin.ReserveBytes > 0 && readOnly:
+		return failed(errs.New(errs.Invalid, "a read-only transaction uploads nothing, and so has no size"))
+	}
+	base, err := resolve(s.rows, s.header, begin.Ref)
+	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), s.mayReserve(begin.ReserveBytes)); err != nil {
+		return failed(err)
+	}
+	lifeMs, err := s.lifeOf(begin)
+	if err != nil {
+		return failed(err)
+	}
+	if s.header.TransactionsBegun == 0 {
+		s.header.RefSalt = begin.Salt
+	}
+	s.header.TransactionsBegun++
+	prefix := names.TransactionPrefix
+	if begin.Kind == pb.Transaction_KIND_SPILL {
+		prefix = spillPrefix
+	}
+	t := &pb.Transaction{
+		Ref: refOf(s.header, prefix, s.header.TransactionsBegun), Kind: begin.Kind, Base: base, Pinned: []uint64{base},
+		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes,
+	}
+	if t.Upload = begin.Upload; t.Upload != nil {
+		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.
+	} else {
+		s.pin(base, !readOnly)
+	}
+	return s.open(t, lifeMs, base)
+}
+
+func (s step) open(t *pb.Transaction, lifeMs, base uint64) *pb.Result {
+	s.leases.renew(&pb.Lease{Id: s.index, LifeMs: lifeMs, Transaction: t}, s.header.LoggedMs)
+	s.batch.Put(textKey(tableFates, t.Ref), &pb.Fate{Lease: s.index})
+	return &pb.Result{Outcome: &varvepb.Outcome{Version: base, Transaction: t.Ref}}
+}
+
+// readFate returns what became of a transaction, and unless it is open, the error that says so. The
+// fate is nil if it is forgotten.
+func readFate(rows *tables.Reader, h *pb.Header, ref string) (*pb.Fate, error) {
+	fate := &pb.Fate{}
+	switch found, number := rows.Get(textKey(tableFates, ref), fate), numberOfRef(h, ref); {
+	case names.IsName(ref):
+		return fate, explainBranch(rows, ref, fate, found)
+	case !found && number == 0:
+		return fate, errs.New(errs.NotFound, "there is no transaction %.80q", ref)
+	case !found && number <= h.FatesForgotten:
+		return nil, errs.New(errs.NotFound, "%s began over a day ago and has ended; whether it committed is forgotten", ref)
+	case !found:
+		return fate, errExpired(ref)
+	case fate.Version != 0:
+		return fate, errs.New(errs.NotFound, "%s has committed, as version %d", ref, fate.Version)
+	case fate.Error != nil:
+		return fate, errs.New(errs.NotFound, "%s has ended: %s", ref, fate.Error.Message)
+	}
+	return fate, nil
+}
+
+func errExpired(ref string) error {
+	return errs.New(errs.NotFound, "%s has expired, since it went unused for too long; nothing that it wrote was applied", ref)
+}
+
+// use returns an open transaction, and renews it. One that has idled too long ends here, if its leader
+// has not yet seen to that.
+func (s step) use(ref string) (*pb.Lease, error) {
+	fate, err := readFate(s.rows, s.header, ref)
+	lease := s.leases.open[fate.GetLease()]
+	if err != nil || lease == nil {
+		return nil, cmp.Or(err, errExpired(ref))
+	}
+	if Idle(lease, s.header.LoggedMs) {
+		s.discard(lease, nil)
+		return nil, errExpired(ref)
+	}
+	// A part is also a use of the transaction that its upload is for.
+	if into := lease.Transaction.Upload.GetTransaction(); into != "" {
+		if _, err := s.use(into); err != nil {
+			s.discard(lease, nil)
+			return nil, err
+		}
+	}
+	s.leases.renew(lease, s.header.LoggedMs)
+	return lease, nil
+}
+
+func (s step) renewTransaction(renew *pb.Renew) *pb.Result {
+	lease, err := s.use(renew.GetTransaction())
+	if err != nil {
+		return failed(err)
+	}
+	return &pb.Result{Lease: lease.CloneVT()}
+}
+
+// abort succeeds for any transaction that will never commit.
+func (s step) abort(abort *pb.Abort) *pb.Result {
+	ref := abort.GetTransaction()
+	fate, err := readFate(s.rows, s.header, ref)
+	switch lease := s.leases.open[fate.GetLease()]; {
+	case lease != nil:
+		s.discard(lease, errs.New(errs.NotFound, "it was aborted, and nothing that it wrote was applied"))
+	case fate.GetVersion() != 0:
+		return failed(errs.New(errs.Conflict, "%s has already committed, as version %d", ref, fate.Version))
+	case fate.GetError() != nil:
+	case fate == nil || names.IsName(ref) || numberOfRef(s.header, ref) == 0:
+		return failed(err)
+	}
+	return succeeded(0)
+}
+
+// discard ends a transaction that will never commit: for the given reason, or else because it has expired.
+func (s step) discard(lease *pb.Lease, reason *errs.Error) {
+	if lease.Transaction.Commit != nil {
+		s.stopWaiting(lease, failed(reason.CloneVT()))
+	}
+	if lease.Transaction.Intents > 0 {
+		s.addCleanup(numberKey(tableIntents, lease.Id))
+	}
+	var fate *pb.Fate
+	if reason != nil {
+		fate = &pb.Fate{Error: reason}
+	}
+	s.end(lease, fate)
+}
+
+// end lets go of all that a transaction holds but its intents. Only a client's has its fate remembered.
+func (s step) end(lease *pb.Lease, fate *pb.Fate) {
+	t := lease.Transaction
+	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
+		s.batch.Put(textKey(tableFates, t.Ref), fate)
+	} else {
+		s.batch.Delete(textKey(tableFates, t.Ref))
+	}
+	for i, version := range t.Pinned {
+		s.unpin(version, i == 0 && t.Kind != pb.Transaction_KIND_READ_ONLY)
+	}
+	s.addCleanup(numberKey(tableHolds, lease.Id))
+	s.addCleanup(numberKey(tableClaims, lease.Id))
+	s.addCleanup(numberKey(tableChanges, lease.Id))
+	s.header.Working = without(s.header.Working, lease.Id)
+	s.leases.end(lease.Id)
+}
+
+func without(leases []uint64, lease uint64) []uint64 {
+	return slices.DeleteFunc(leases, func(id uint64) bool { return id == lease })
+}
+
+// forgetFates deletes the fates of the transactions that began over a day ago and have ended.
+func (s step) forgetFates(b budget) {
+	for h := s.header; h.FatesForgotten < h.FatesOld && !b.spent(); {
+		h.FatesForgotten++
+		key, fate := textKey(tableFates, refOf(h, names.TransactionPrefix, h.FatesForgotten)), &pb.Fate{}
+		if s.rows.Get(key, fate) && fate.Lease == 0 {
+			s.batch.Delete(key)
+		}
+	}
+}
+
+func errBusy(ref string) error {
+	err := errs.New(errs.Overloaded, "%s is still carrying out a large change or its commit, so this request did nothing", ref)
+	err.InProgress = true
+	return err
+}
+
+// readTransaction returns an open transaction's lease from the rows, for a query.
+func readTransaction(rows *tables.Reader, h *pb.Header, ref string) (*pb.Lease, error) {
+	fate, err := readFate(rows, h, ref)
+	lease := &pb.Lease{}
+	switch {
+	case err != nil:
+		return nil, err
+	case !rows.Get(numberKey(tableLeases, fate.Lease), lease):
+		return nil, errExpired(ref)
+	case len(lease.Transaction.GetJobs()) > 0:
+		return nil, errBusy(ref)
+	}
+	return lease, nil
+}
+
+// DescribeTransaction returns what a client may know of a transaction's lease.
+func DescribeTransaction(lease *pb.Lease, loggedMs uint64) *varvepb.Transaction {
+	t, state := lease.GetTransaction(), "open"
+	switch {
+	case t.GetUpload() != nil:
+		state = "upload"
+	case t.GetKind() == pb.Transaction_KIND_READ_ONLY:
+		state = "read-only"
+	case t.GetCommit() != nil || t.GetKind() == pb.Transaction_KIND_SPILL:
+		state = "committing"
+	}
+	lifeMs := lease.LifeMs
+	if t.GetBranch() {
+		lifeMs = 0
+	}
+	return &varvepb.Transaction{
+		Ref: t.GetRef(), Base: t.GetBase(), State: state, Changes: t.GetIntents(), StagedBytes: max(stagedBytes(lease), t.GetReservedBytes()),
+		TtlMs: lifeMs, IdleMs: loggedMs - min(loggedMs, lease.RenewedMs), BeganUnixMs: t.GetBeganUnixMs(), Author: t.GetAuthor(),
+	}
+}

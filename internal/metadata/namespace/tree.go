@@ -1,0 +1,147 @@
+package namespace
+
+import (
+	"math"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	// unborn is the birth of a file that a transaction has written and not committed.
+	unborn = 1 << 63
+	// tombstoneBirth is after every version, so that none sees a tombstone.
+	tombstoneBirth = math.MaxUint64
+)
+
+// tree is the namespace's files at one version, or as a transaction sees them. A file lies in one table
+// while it lives and in another once it is overwritten or deleted, so reading the head never wades
+// through history. Intents may lie over both.
+type tree struct {
+	rows   *tables.Reader
+	header *pb.Header
+	at     uint64
+	// layers has the topmost first.
+	layers []layer
+	// withTombstones makes a walk visit every dead file, since no list of changes names those of expired versions.
+	withTombstones bool
+	// versions, if set, spares reading a row again for each version in it.
+	versions *versionReader
+}
+
+// layer is the intents of a transaction: the reader's own, or those of a commit that is still being folded.
+// An intent of the second kind is the last thing that happened to its path, since a later commit to the
+// path moves it into the tables first.
+type layer struct {
+	lease, birth uint64
+	unixMs       int64
+}
+
+func treeAt(rows *tables.Reader, h *pb.Header, version uint64) tree {
+	t := tree{rows: rows, header: h, at: version}
+	if l := h.StagedCommit; l.GetVersion() != 0 && l.Version <= version {
+		t.layers = []layer{{l.Lease, l.Version, l.UnixMs}}
+	}
+	return t
+}
+
+// treeOf returns a transaction's own writes over its base.
+func treeOf(rows *tables.Reader, h *pb.Header, lease *pb.Lease) tree {
+	t := treeAt(rows, h, lease.Transaction.Base)
+	t.layers = append([]layer{{lease: lease.Id, birth: unborn}}, t.layers...)
+	return t
+}
+
+func (s step) head() tree { return treeAt(s.rows, s.header, s.header.Head) }
+
+// has tells what a transaction reads from what it commits, which differ where a conflict was resolved.
+func (l layer) has(intent *pb.Intent) bool {
+	if l.birth == unborn {
+		return !intent.Implied
+	}
+	return !intent.Yields
+}
+
+// file has the time of its commit, or until then that of its write.
+func (l layer) file(intent *pb.Intent) *pb.File {
+	if file := intent.File; file != nil {
+		if file.Birth = l.birth; l.birth != unborn {
+			file.UnixMs = l.unixMs
+		}
+	}
+	return intent.File
+}
+
+// intent returns the topmost intent on a path, or nil.
+func (t tree) intent(path string) (*pb.Intent, layer) {
+	for _, l := range t.layers {
+		if intent := (&pb.Intent{}); t.rows.Get(numberTextKey(tableIntents, l.lease, path), intent) && l.has(intent) {
+			return intent, l
+		}
+	}
+	return nil, layer{}
+}
+
+// file returns what is at a path, or nil.
+func (t tree) file(path string) *pb.File {
+	if intent, l := t.intent(path); intent != nil {
+		return l.file(intent)
+	}
+	if file := (&pb.File{}); t.rows.Get(textKey(tableFiles, path), file) && file.Birth <= t.at {
+		return file
+	}
+	return t.deadFile(path)
+}
+
+// deadFile returns the file that a path had at this version, if that has since died.
+func (t tree) deadFile(path string) *pb.File {
+	if t.at == t.header.Head {
+		return nil
+	}
+	dead := t.rows.Scan(deadFileKey(path, t.at+1), afterDeadFiles(path))
+	defer dead.Close()
+	if !dead.Valid() {
+		return nil
+	}
+	return t.ifBorn(dead)
+}
+
+// ifBorn returns the file under a cursor, unless it came after this version.
+func (t tree) ifBorn(cursor *tables.Cursor) *pb.File {
+	file := &pb.File{}
+	cursor.Read(file)
+	if file.Birth > t.at {
+		return nil
+	}
+	return file
+}
+
+// lastChange returns a path's file, and the last version up to this one that wrote or deleted it, as
+// far as the rows remember. They remember every deletion since the oldest base.
+func (t tree) lastChange(path string) (*pb.File, uint64) {
+	if file := t.file(path); file != nil {
+		return file, file.Birth
+	}
+	if intent, l := t.intent(path); intent != nil && t.rows.Get(textKey(tableFiles, path), &pb.File{}) {
+		return nil, l.birth
+	}
+	dead := t.rows.Last(deadFileKey(path, 0), deadFileKey(path, t.at+1))
+	defer dead.Close()
+	if !dead.Valid() {
+		return nil, 0
+	}
+	return nil, deathOf(dead.Key())
+}
+
+// changesTo returns how many paths the commits up to a retained version have changed.
+func (t tree) changesTo(version uint64) uint64 {
+	if version == t.header.Head {
+		return t.header.Changes
+	}
+	if version < t.header.Oldest {
+		pin := &pb.Pin{}
+		t.rows.Get(numberKey(tablePins, version), pin)
+		return pin.Version.GetChangesBefore() + pin.Version.GetChanges()
+	}
+	return readVersion(t.rows, version+1).GetChangesBefore()
+}

@@ -1,0 +1,93 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A multipart upload is a transaction whose intents are its parts. So it is renewed, bounded, repaired, aborted and
+// collected as any other. It ends by an abort, after a put has named its blocks or when the client gives up.
+
+func errUpload(ref string) error {
+	return errs.New(errs.Invalid, "%s is an S3 multipart upload, which can only be aborted from here", ref)
+}
+
+func notAPart(c *pb.Change) bool { return c.Object == nil || c.Change.GetPut() == nil }
+
+// lifeOf returns how long a new transaction may idle. An upload into another has that one's life, so that whoever renews
+// the upload renews both in time.
+func (s step) lifeOf(begin *pb.Begin) (lifeMs uint64, err error) {
+	ref := begin.Upload.GetTransaction()
+	if ref == "" {
+		return begin.LifeMs, nil
+	}
+	into, err := s.use(ref)
+	switch {
+	case err != nil:
+		return 0, err
+	case into.Transaction.Kind != pb.Transaction_KIND_LONG || into.Transaction.Upload != nil:
+		return 0, errs.New(errs.Invalid, "%s takes no uploads", ref)
+	case into.Transaction.Branch:
+		return begin.LifeMs, nil
+	}
+	return into.LifeMs, nil
+}
+
+func (q query) listParts(ref string, asked *pb.ListParts) error {
+	lease, err := readTransaction(q.rows, q.header, ref)
+	if err != nil {
+		return err
+	}
+	t := lease.Transaction
+	if t.Upload == nil {
+		return errs.New(errs.NotFound, "%s is no upload", ref)
+	}
+	page, limit, blocks := &pb.Listing{Upload: t.Upload, After: asked.After}, min(int(asked.Limit), maxPageObjects), 0
+	parts := q.rows.ScanPrefix(numberKey(tableIntents, lease.Id))
+	defer parts.Close()
+	for parts.Seek(numberTextKey(tableIntents, lease.Id, pastPath(asked.After))); parts.Valid(); parts.Next() {
+		if page.More = len(page.Entries) == limit || blocks > maxPageBlocks; page.More {
+			break
+		}
+		intent := &pb.Intent{}
+		parts.Read(intent)
+		page.After = pathOf(parts, numberedBytes, 0)
+		part := listed(page.After, layer{unixMs: t.BeganUnixMs}.file(intent))
+		if asked.Blocks {
+			part.Blocks = intent.File.Blocks
+		}
+		page.Entries, blocks = append(page.Entries, part), blocks+len(part.Blocks)
+	}
+	q.answer.Objects = page
+	return nil
+}
+
+func listUploads(rows *tables.Reader, into string, asked *pb.ListUploads) *pb.Listing {
+	page := &pb.Listing{}
+	for _, lease := range OpenLeases(rows) {
+		t := lease.Transaction
+		u := t.GetUpload()
+		if u == nil || u.Transaction != into || !strings.HasPrefix(u.Path, asked.GetPrefix()) {
+			continue
+		}
+		if u.Path > asked.GetAfter() || u.Path == asked.GetAfter() && asked.GetAfterRef() != "" && t.Ref > asked.AfterRef {
+			page.Entries = append(page.Entries, &pb.Listed{
+				File:   &varvepb.File{Path: u.Path, ModifiedUnixMs: t.BeganUnixMs},
+				Object: &pb.Object{Upload: t.Ref, ChecksumAlgorithm: u.Object.GetChecksumAlgorithm()},
+			})
+		}
+	}
+	slices.SortFunc(page.Entries, func(a, b *pb.Listed) int {
+		return cmp.Or(cmp.Compare(a.File.Path, b.File.Path), cmp.Compare(a.Object.Upload, b.Object.Upload))
+	})
+	if limit := min(int(asked.GetLimit()), maxPageObjects); len(page.Entries) > limit {
+		page.Entries, page.More = page.Entries[:limit], true
+	}
+	return page
+}

@@ -1,0 +1,187 @@
+package namespace
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// check goes on looking for conflicts, stale paths and degraded packs, and reports whether nothing is left to look at.
+func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
+	if !l.IntentsChecked {
+		s.checkIntents(l, lease, b)
+	}
+	if l.IntentsChecked && !l.ClaimsChecked {
+		l.ClaimsChecked = s.checkClaims(l, lease, b)
+	}
+	return l.ClaimsChecked && len(l.Stale) == 0
+}
+
+func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
+	if lease.Transaction.Base == s.header.Head {
+		return true
+	}
+	claims := s.rows.Scan(numberTextKey(tableClaims, l.Lease, l.Claim), numberKey(tableClaims, l.Lease+1))
+	defer claims.Close()
+	for first := true; claims.Valid(); claims.Next() {
+		if l.Claim = string(claims.Key()[numberedBytes:]); !first && (b.spent() || len(l.Stale) >= staleAtOnce) {
+			return false
+		}
+		if first = false; !s.checkClaim(l, lease, b) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
+	t, head, stalled, start := lease.Transaction, s.head(), len(l.Mend) > 0, l.From
+	intents := s.rows.Scan(numberTextKey(tableIntents, l.Lease, l.From), numberKey(tableIntents, l.Lease+1))
+	defer intents.Close()
+	l.Mend = nil
+	for n := 0; intents.Valid() && (n == 0 || !b.spent()) && len(l.Mend) < maxPacksToMend; n++ {
+		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
+		intents.Read(intent)
+		intents.Next()
+		// Past a degraded pack it only gathers more to mend, and will come this way again.
+		if s.findDegraded(l, intent); len(l.Mend) > 0 {
+			continue
+		}
+		file, changed := head.lastChange(path)
+		if t.Kind == pb.Transaction_KIND_LONG && changed > max(t.Base, intent.Base) {
+			s.contest(l, lease, path, intent)
+		} else if intent.IfVersion != nil && *intent.IfVersion != file.GetBirth() {
+			addConflict(l, path)
+		} else {
+			s.setYields(lease, path, intent, false)
+		}
+		tally(l, 1, intent, file)
+		l.From = path + "\x00"
+	}
+	if len(l.Mend) > 0 && (l.From != start || !stalled && l.StalledMs == 0) {
+		l.StalledMs = s.header.LoggedMs
+	}
+	if len(l.Mend) == 0 {
+		l.StalledMs = 0
+		if l.IntentsChecked = !intents.Valid(); l.IntentsChecked {
+			l.From = ""
+		}
+	}
+}
+
+// checked reports whether the check of the intents has passed a path.
+func checked(l *pb.StagedCommit, path string) bool { return l.IntentsChecked || path < l.From }
+
+// tally counts in, or out again, what an intent would do to the file at its path.
+func tally(l *pb.StagedCommit, sign int64, intent *pb.Intent, file *pb.File) {
+	if intent != nil && !intent.Yields {
+		l.Files += sign * (countOf(intent.File) - countOf(file))
+		l.Bytes += sign * int64(intent.File.GetSize()-file.GetSize())
+		l.Changes += uint64(sign * max(countOf(intent.File), countOf(file)))
+	}
+}
+
+// findDegraded notes an upload's packs that have lost a shard since they passed the gate (rule 3).
+func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
+	if !intent.Uploaded || s.stores.down == 0 && !s.stores.anyReplaced && s.header.FaultyPacks == 0 {
+		return
+	}
+	s.packsOf(intent.File, func(pack *blockpb.Pack) bool {
+		if !s.stores.whole(pack) && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
+			l.Mend = append(l.Mend, pack.Id)
+		}
+		return len(l.Mend) < maxPacksToMend
+	})
+}
+
+// checkClaim looks under a claimed folder for a file that has come, changed or gone since the base. One that
+// has gone may have no intent to guard it, since a restore leaves alone what is already as it should be.
+func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
+	t := lease.Transaction
+	look := func(path string, then, now *pb.File) {
+		switch {
+		case then.GetBirth() == now.GetBirth() && (now != nil || !s.changedSince(t.Base, path)):
+		case t.Kind == pb.Transaction_KIND_SPILL:
+			markStale(l, path)
+		case s.intentAt(lease.Id, path) == nil:
+			tally(l, 1, s.contest(l, lease, path, nil), now)
+		}
+	}
+	from, atBase := l.From, treeAt(s.rows, s.header, t.Base)
+	if l.From = ""; !isFolder(l.Claim) {
+		look(l.Claim, atBase.file(l.Claim), s.head().file(l.Claim))
+		return true
+	}
+	atBase.withTombstones = t.Base < s.header.Oldest
+	walkBoth(atBase, s.head(), l.Claim, from, func(path string, then, now *pb.File) bool {
+		if look(path, then, now); path != from && (b.spent() || len(l.Stale) >= staleAtOnce) {
+			l.From = path
+		}
+		return l.From == ""
+	})
+	return l.From == ""
+}
+
+// changedSince also knows of a file that has come and gone again.
+func (s step) changedSince(base uint64, path string) bool {
+	_, changed := s.head().lastChange(path)
+	return changed > base
+}
+
+// meetStagedCommit comes before any other commit's change to a path. If the staged commit has its version, its own change
+// to the path goes into the tables first. If it is being checked, what the check has passed must stay true, so that its
+// last entry has nothing left to look for: a spill notes the path as stale, and for a long transaction it is contested.
+func (s step) meetStagedCommit(path string, before, after *pb.File) {
+	l := s.header.StagedCommit
+	if l == nil {
+		return
+	}
+	intent := s.intentAt(l.Lease, path)
+	if l.Version != 0 && intent != nil {
+		s.fold(l, path, intent)
+	}
+	if l.Version != 0 || before == nil && after == nil {
+		return
+	}
+	lease, passed, read := s.leases.open[l.Lease], checked(l, path), s.claimed(l.Lease, path)
+	if passed {
+		tally(l, -1, intent, before)
+	}
+	switch long := lease.Transaction.Kind == pb.Transaction_KIND_LONG; {
+	case long && passed && (intent != nil || read):
+		intent = s.contest(l, lease, path, intent)
+	case passed && intent != nil && intent.IfVersion != nil:
+		// The commit that came first may be this one's twin, with the same idempotency key.
+		if s.prejudgeTransaction(lease, lease.Transaction.Commit) == nil {
+			s.discard(lease, errConflict(s.header, "a condition failed", []*varvepb.PathVersion{{Path: path, Version: s.header.Head * uint64(countOf(after))}}))
+		}
+	case !long && read:
+		markStale(l, path)
+	}
+	if passed {
+		tally(l, 1, intent, after)
+	}
+}
+
+// claimsOver yields, in order, a transaction's claims on a path and on the folders that it lies in.
+func (s step) claimsOver(lease uint64, path string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := range len(path) + 1 {
+			if claim := path[:end]; (isFolder(claim) || claim == path) && marked(s.rows, numberTextKey(tableClaims, lease, claim)) && !yield(claim) {
+				return
+			}
+		}
+	}
+}
+
+func (s step) claimed(lease uint64, path string) bool {
+	for range s.claimsOver(lease, path) {
+		return true
+	}
+	return false
+}
+
+func isFolder(path string) bool { return path == "" || path[len(path)-1] == '/' }

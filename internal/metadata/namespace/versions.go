@@ -1,0 +1,143 @@
+package namespace
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// The table of versions has one History row for the commits of an entry, which lists what each changed. A commit that
+// changes many paths, or does so over several entries, has a History to itself and a row for each path.
+const (
+	maxRowVersions   = 32
+	maxListedChanges = 16
+	// A change carries the hashes of the file that it killed, up to this many, so that expiry need not read that file.
+	maxCarriedHashes = 4
+
+	// historyMark is no byte of a path, and puts a History after the changes of its last version that have rows.
+	historyMark = "\xff"
+)
+
+func historyKey(lastVersion uint64) []byte {
+	return numberTextKey(tableVersions, lastVersion, historyMark)
+}
+
+func isHistory(key []byte) bool { return string(key[numberedBytes:]) == historyMark }
+
+// firstVersion is that of the History under a key.
+func firstVersion(key []byte, row *pb.History) uint64 {
+	return numberOf(key) + 1 - uint64(len(row.Versions))
+}
+
+// addVersion moves the head. If the version's changes are to be listed, they must follow before any other version.
+func (s step) addVersion(version *pb.Version, listed bool) {
+	if !listed || len(s.unsaved.Versions) == maxRowVersions {
+		s.saveHistory()
+	}
+	s.header.Head++
+	if s.unsaved.Versions = append(s.unsaved.Versions, version); !listed {
+		s.saveHistory()
+	}
+}
+
+// addChange must come in the order of their paths for the changes of a version that lists them.
+func (s step) addChange(version uint64, path string, changed *pb.Changed) {
+	if n := len(s.unsaved.Versions); n > 0 && version == s.header.Head {
+		changed.Path, s.unsaved.Versions[n-1].Listed = path, append(s.unsaved.Versions[n-1].Listed, changed)
+	} else {
+		s.batch.Put(numberTextKey(tableVersions, version, path), changed)
+	}
+}
+
+// saveHistory must come before anything in the same entry reads the table of versions.
+func (s step) saveHistory() {
+	if len(s.unsaved.Versions) > 0 {
+		s.unsaved.LoggedMs = s.header.LoggedMs
+		s.batch.Put(historyKey(s.header.Head), &s.unsaved)
+		s.unsaved.Versions = nil
+	}
+}
+
+// describeDeath says what a change did to the file that was there, which may be nil.
+func describeDeath(dead *pb.File, deleted bool) *pb.Changed {
+	changed := &pb.Changed{Birth: dead.GetBirth(), Size: dead.GetSize(), Deleted: deleted}
+	if deleted {
+		changed.Created = dead.Created
+	}
+	if blocks := dead.GetBlocks(); len(blocks) <= maxCarriedHashes {
+		for _, b := range blocks {
+			changed.Hashes = append(changed.Hashes, b.Sha256...)
+		}
+	}
+	return changed
+}
+
+// versionReader finds versions, and keeps the last row that it read, since a log goes through them one by one.
+type versionReader struct {
+	rows  *tables.Reader
+	first uint64
+	row   *pb.History
+}
+
+// read is nil for a version that is forgotten.
+func (r *versionReader) read(version uint64) *pb.Version {
+	if version-r.first >= uint64(len(r.row.GetVersions())) {
+		cursor := r.rows.Scan(historyKey(version), tables.After(tableKey(tableVersions)))
+		defer cursor.Close()
+		if !cursor.Valid() || !isHistory(cursor.Key()) {
+			return nil
+		}
+		r.row = &pb.History{}
+		cursor.Read(r.row)
+		if r.first = firstVersion(cursor.Key(), r.row); version < r.first {
+			return nil
+		}
+	}
+	return r.row.Versions[version-r.first]
+}
+
+func readVersion(rows *tables.Reader, version uint64) *pb.Version {
+	return (&versionReader{rows: rows}).read(version)
+}
+
+// changesFrom yields changes with their versions, up to a version. They come in the order of (version, path), and begin
+// at a key of that form.
+func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
+	return func(yield func(uint64, *pb.Changed) bool) {
+		cursor := rows.Scan(from, tables.After(tableKey(tableVersions)))
+		defer cursor.Close()
+		for more := true; more && cursor.Valid(); cursor.Next() {
+			key := cursor.Key()
+			if isHistory(key) {
+				more = yieldListed(cursor, from, upTo, yield) && numberOf(key) < upTo
+			} else {
+				more = numberOf(key) <= upTo && yield(numberOf(key), readChanged(cursor))
+			}
+		}
+	}
+}
+
+func yieldListed(cursor *tables.Cursor, from []byte, upTo uint64, yield func(uint64, *pb.Changed) bool) bool {
+	row := &pb.History{}
+	cursor.Read(row)
+	for i, v := range row.Versions {
+		version := firstVersion(cursor.Key(), row) + uint64(i)
+		for _, changed := range v.Listed {
+			before := version < numberOf(from) || version == numberOf(from) && bytes.Compare([]byte(changed.Path), from[numberedBytes:]) < 0
+			if !before && (version > upTo || !yield(version, changed)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// readChanged reads a change that has a row of its own, under a number and its path.
+func readChanged(cursor *tables.Cursor) *pb.Changed {
+	changed := &pb.Changed{}
+	cursor.Read(changed)
+	changed.Path = pathOf(cursor, numberedBytes, 0)
+	return changed
+}

@@ -1,0 +1,250 @@
+package namespace
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// maxRecentChanges bounds the changes that are gathered in memory to spare a walk of the tree.
+const maxRecentChanges = 50_000
+
+// walk visits, in order, every path under a prefix that has a row which could matter to its tree.
+type walk struct {
+	tree
+	prefix       string
+	intents      []*tables.Cursor // one for each layer
+	living, dead *tables.Cursor
+
+	// A folder may have far more dead files than there have been changes since this version. Once the
+	// walk has wasted as many steps as those would take, it goes by them instead of by the dead.
+	patience int
+	recent   []string
+}
+
+func (t tree) walk(prefix, from string) *walk {
+	w := &walk{tree: t, prefix: prefix}
+	scan := func(key func(string) []byte) *tables.Cursor {
+		return t.rows.Scan(key(max(prefix, from)), tables.After(key(prefix)))
+	}
+	if from > prefix && !strings.HasPrefix(from, prefix) {
+		from = string(tables.After([]byte(prefix)))
+	}
+	w.living = scan(func(path string) []byte { return textKey(tableFiles, path) })
+	for _, l := range t.layers {
+		w.intents = append(w.intents, scan(func(path string) []byte { return numberTextKey(tableIntents, l.lease, path) }))
+	}
+	if t.at < t.header.Head {
+		w.dead = scan(func(path string) []byte { return textKey(tableDeadFiles, path) })
+		if changes := t.header.Changes - t.changesTo(t.at); changes <= maxRecentChanges && !t.withTombstones {
+			w.patience = 1 + int(changes)/4
+		}
+	}
+	return w
+}
+
+func (w *walk) close() {
+	for _, cursor := range append(w.intents, w.living, w.dead) {
+		if cursor != nil {
+			cursor.Close()
+		}
+	}
+}
+
+// skipTo moves on to the first path at or after the given one.
+func (w *walk) skipTo(path string) {
+	w.living.Seek(textKey(tableFiles, path))
+	for i, cursor := range w.intents {
+		cursor.Seek(numberTextKey(tableIntents, w.layers[i].lease, path))
+	}
+	if w.dead != nil {
+		w.dead.Seek(textKey(tableDeadFiles, path))
+	}
+	first, _ := slices.BinarySearch(w.recent, path)
+	w.recent = w.recent[first:]
+}
+
+func pathOf(cursor *tables.Cursor, before, after int) string {
+	if !cursor.Valid() {
+		return ""
+	}
+	key := cursor.Key()
+	return string(key[before : len(key)-after])
+}
+
+func (w *walk) deadPath() string {
+	if w.dead != nil {
+		return pathOf(w.dead, 1, deathBytes)
+	}
+	if len(w.recent) > 0 {
+		return w.recent[0]
+	}
+	return ""
+}
+
+// least takes "" to be after every path.
+func least(a, b string) string {
+	if a == "" || b != "" && b < a {
+		return b
+	}
+	return a
+}
+
+// peek returns the next path, or "" at the end.
+func (w *walk) peek() string {
+	path := least(pathOf(w.living, 1, 0), w.deadPath())
+	for _, cursor := range w.intents {
+		path = least(path, pathOf(cursor, numberedBytes, 0))
+	}
+	return path
+}
+
+// take passes a path, which is not beyond the next, and returns its file, or nil if it has none in this tree.
+func (w *walk) take(path string) (file *pb.File) {
+	decided := false
+	for i, cursor := range w.intents {
+		if pathOf(cursor, numberedBytes, 0) == path {
+			if intent := (&pb.Intent{}); !decided {
+				cursor.Read(intent)
+				if decided = w.layers[i].has(intent); decided {
+					file = w.layers[i].file(intent)
+				}
+			}
+			cursor.Next()
+		}
+	}
+	if pathOf(w.living, 1, 0) == path {
+		if !decided {
+			file = w.ifBorn(w.living)
+			decided = file != nil
+		}
+		w.living.Next()
+	}
+	if w.deadPath() == path {
+		if dead := w.takeDead(path, decided); !decided {
+			file = dead
+		}
+	}
+	return file
+}
+
+func (w *walk) takeDead(path string, decided bool) (file *pb.File) {
+	if w.dead == nil {
+		if w.recent = w.recent[1:]; !decided {
+			file = w.deadFile(path)
+		}
+		return file
+	}
+	if !decided {
+		if w.dead.Seek(deadFileKey(path, w.at+1)); w.deadPath() == path {
+			file = w.ifBorn(w.dead)
+		}
+	}
+	w.dead.Seek(afterDeadFiles(path))
+	if !decided && file == nil && w.patience > 0 {
+		if w.patience--; w.patience == 0 {
+			if recent, few := w.changedPaths(w.at, w.header.Head, w.prefix, path+"\x00"); few {
+				w.dead.Close()
+				w.dead, w.recent = nil, recent
+			}
+		}
+	}
+	return file
+}
+
+// changedPaths returns, in order, paths that include all where two retained versions differ, unless they
+// are too many: the ones under a prefix, from one on. It lacks those that a staged commit has yet to
+// move into the tables.
+func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []string, few bool) {
+	if covered := max(after, t.header.Oldest); covered < upTo && t.changesTo(upTo)-t.changesTo(covered) > maxRecentChanges {
+		return nil, false
+	}
+	found, seen := map[string]struct{}{}, 0
+	note := func(path string) (room bool) {
+		if seen++; path >= from && strings.HasPrefix(path, prefix) {
+			found[path] = struct{}{}
+		}
+		return seen <= maxRecentChanges
+	}
+	for _, table := range []byte{tableTraces, tableKept} {
+		expired := t.rows.Scan(numberKey(table, after+1), numberKey(table, upTo+1))
+		for expired.Valid() && note(pathOf(expired, numberedBytes, 0)) {
+			expired.Next()
+		}
+		expired.Close()
+	}
+	first := slices.MaxFunc([][]byte{numberKey(tableVersions, after+1), t.header.DisposedTo}, bytes.Compare)
+	for _, changed := range changesFrom(t.rows, first, upTo) {
+		if !note(changed.Path) {
+			break
+		}
+	}
+	return slices.Sorted(maps.Keys(found)), seen <= maxRecentChanges
+}
+
+// compare visits in order, from a path on, every path under a prefix where two trees may differ, with the
+// file of each, for as long as visit returns true. Its cost follows the changes between them if those
+// are few, and otherwise the size of the trees.
+func compare(a, b tree, prefix, from string, visit func(path string, inA, inB *pb.File) bool) {
+	paths, few := differing(a, b, prefix, from)
+	for _, path := range paths {
+		if !visit(path, a.file(path), b.file(path)) {
+			return
+		}
+	}
+	if !few {
+		walkBoth(a, b, prefix, from, visit)
+	}
+}
+
+// walkBoth is compare at the cost of the trees' size. It also visits the paths where they are the same.
+func walkBoth(a, b tree, prefix, from string, visit func(path string, inA, inB *pb.File) bool) {
+	walkA, walkB := a.walk(prefix, from), b.walk(prefix, from)
+	defer walkA.close()
+	defer walkB.close()
+	for {
+		path := least(walkA.peek(), walkB.peek())
+		if path == "" || !visit(path, walkA.take(path), walkB.take(path)) {
+			return
+		}
+	}
+}
+
+// differing returns the paths that have changed between two trees' versions or have an intent in either.
+func differing(a, b tree, prefix, from string) (paths []string, few bool) {
+	after, upTo := min(a.at, b.at), max(a.at, b.at)
+	changed, few := a.changedPaths(after, upTo, prefix, from)
+	if !few {
+		return nil, false
+	}
+	for _, l := range slices.Concat(a.layers, b.layers) {
+		if l.birth <= after {
+			continue // It lies under both.
+		}
+		intents := a.rows.ScanPrefix(numberTextKey(tableIntents, l.lease, prefix))
+		intents.Seek(numberTextKey(tableIntents, l.lease, from))
+		for ; intents.Valid() && len(paths) <= maxRecentChanges; intents.Next() {
+			paths = append(paths, pathOf(intents, numberedBytes, 0))
+		}
+		if intents.Close(); len(paths) > maxRecentChanges {
+			return nil, false
+		}
+	}
+	paths = append(paths, changed...)
+	slices.Sort(paths)
+	return slices.Compact(paths), true
+}
+
+// sameContent reports whether two files, either of which may be nil, hold the same.
+func sameContent(a, b *pb.File) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return a.ContentType == b.ContentType && slices.Equal(a.Metadata, b.Metadata) && slices.Equal(a.Object.GetHeaders(), b.Object.GetHeaders()) &&
+		slices.EqualFunc(a.Blocks, b.Blocks, func(x, y *blockpb.Block) bool { return bytes.Equal(x.Sha256, y.Sha256) })
+}

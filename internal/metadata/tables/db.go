@@ -1,0 +1,312 @@
+package tables
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+// MemoryBytes is the most that the tables keep in memory while writing back keeps pace. It is taken only as rows are
+// written and read, and holds those of one or two million files. Beyond that a row costs a read of a file (journal 18).
+const MemoryBytes = blockCacheBytes + (1+keptGenerations)*generationBytes + filtersBytes
+
+const (
+	blockCacheBytes = 128 << 20
+	// generationBytes also bounds how much of the log a restart applies again.
+	generationBytes = 64 << 20
+	filtersBytes    = 48 << 20
+
+	bloomBitsPerKey = 10
+	// maxSublevels is how deep level 0 may be before writing back waits for compactions.
+	maxSublevels = 40
+	closeWait    = 15 * time.Second
+)
+
+func errClosed() error { return errs.New(errs.Unavailable, "the tables are closed") }
+
+// DB holds the rows of many groups.
+type DB struct {
+	fence    *fence
+	pebble   *pebble.DB
+	options  *pebble.Options
+	disk     *disk
+	dir      string
+	writer   *writer
+	newFiles atomic.Uint64 // names the files of write-backs and imports
+
+	groups      sync.Map  // ID → *group
+	scratch     sync.Pool // of *scratch
+	filterBytes atomic.Int64
+	filtering   atomic.Bool // a filter is being built
+
+	mu     sync.RWMutex
+	closed bool
+	users  sync.WaitGroup // views, batches and calls that are inside Pebble
+
+	readers atomic.Int64 // the views and batches among those
+
+	reads, writes atomic.Uint64
+}
+
+// Operations counts what has reached Pebble: lookups and cursor moves, and rows put or deleted.
+func (db *DB) Operations() (reads, writes uint64) { return db.reads.Load(), db.writes.Load() }
+
+// Options say where the tables lie and what they may use.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	Log *slog.Logger // nil means none
+	// Failed, if set, is called once when the tables can no longer be trusted. It must not block.
+	Failed func(error)
+	// Damaged, if set, is called whenever a read or a scrub meets a damaged file. It must not block.
+	Damaged func(Damage)
+	// GenerationBytes is how much is written back at a time, up to 64 MiB, which is what 0 means.
+	GenerationBytes int64
+	// Parts are keys, in order, before which a write-back begins a new file for a busy group. A lookup then meets only the
+	// files of its own part, with their small filters and indexes, and none of the other parts' range deletions.
+	Parts []string
+}
+
+// Open opens the tables, or creates them. If it is their files that are at fault, the error is an ErrDamaged.
+func Open(o Options) (*DB, error) {
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	fenced := &fence{FS: o.FS}
+	o.FS = fenced
+	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir}
+	db.scratch.New = func() any { return &scratch{} }
+	db.writer = newWriter(db, min(cmp.Or(o.GenerationBytes, generationBytes), generationBytes), o.Parts)
+	db.options = pebbleOptions(db.disk)
+	err := errors.Join(o.FS.RemoveAll(o.FS.PathJoin(o.Dir, importFolder)), o.FS.RemoveAll(o.FS.PathJoin(o.Dir, writeBackFolder)))
+	if err == nil {
+		dropOptions(o.FS, o.Dir)
+		db.pebble, err = pebble.Open(o.Dir, db.options)
+		// What Pebble makes of files that went nowhere says nothing of those on the disk.
+		if err != nil {
+			err = cmp.Or(db.disk.failure(), Blame(err))
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open tables in %s: %w", o.Dir, err)
+	}
+	if err := db.disk.failure(); err != nil {
+		return nil, fmt.Errorf("open tables in %s: %w", o.Dir, errors.Join(err, db.Close()))
+	}
+	db.disk.opened.Store(true)
+	db.disk.layBallast()
+	db.users.Go(db.writer.run)
+	return db, nil
+}
+
+// dropOptions removes the note that Pebble makes of its options at each start. It has no checksum, so no scrub could find
+// rot in it, and Pebble refuses to open beside one that it cannot parse. What is not removed is at worst that.
+func dropOptions(files vfs.FS, dir string) {
+	names, _ := files.List(dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			_ = files.Remove(files.PathJoin(dir, name))
+		}
+	}
+}
+
+func pebbleOptions(d *disk) *pebble.Options {
+	o := &pebble.Options{
+		FS:                    d,
+		Logger:                pebbleLogger{d},
+		DisableWAL:            true,
+		FormatMajorVersion:    pebble.FormatVirtualSSTables,
+		CacheSize:             blockCacheBytes,
+		MemTableSize:          256 << 10, // Rows reach Pebble in files, so its own memtable stays empty.
+		L0CompactionThreshold: 12,
+		L0StopWritesThreshold: math.MaxInt32, // See awaitCompactions.
+		LBaseMaxBytes:         512 << 20,
+		EventListener: &pebble.EventListener{
+			BackgroundError: d.backgroundError,
+			// The read fails too, which stops the one replica. Pebble's default would end the process.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				d.log.Error("a table is damaged", "path", info.Path, "error", info.Details)
+				d.report(info.Path, info.Bounds.Start, info.Bounds.End.Key, info.Details)
+				time.Sleep(retryPause)
+			},
+		},
+	}
+	// Small files in the level below let a compaction rewrite little more than the part that it is about.
+	o.TargetFileSizes[0], o.TargetFileSizes[1] = 8<<20, 8<<20
+	for level := range o.Levels {
+		o.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+		// Rows are mostly hashes and random IDs, and a block that is not compressed is cheap to read again.
+		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+		// One index block serves a whole table, which spares each point read a level of index.
+		o.Levels[level].IndexBlockSize = 256 << 10
+	}
+	// Under churn every file has many tombstones, and the default would double the work of compactions to be rid of them early.
+	o.Experimental.TombstoneDenseCompactionThreshold = 0.7
+	o.EnsureDefaults()
+	return o
+}
+
+// enter keeps Pebble open until users.Done.
+func (db *DB) enter() error {
+	db.mu.RLock()
+	defer db.mu.RUnlock()
+	if db.closed {
+		return errClosed()
+	}
+	db.users.Add(1)
+	return nil
+}
+
+// View returns a group's rows as they are now, whatever is committed or imported later.
+// Close it soon: it holds on to the memtables and files of its moment.
+func (db *DB) View(group uint64) *Reader {
+	if err := db.enter(); err != nil {
+		return &Reader{group: group, err: err}
+	}
+	db.readers.Add(1)
+	r := &Reader{db: db, group: group, rows: db.groupOf(group)}
+	r.layers = r.room[:0]
+	// With the lock held nothing is frozen, so Pebble can have no change that is later than the layers.
+	r.rows.mu.Lock()
+	defer r.rows.mu.Unlock()
+	r.rows.show(r)
+	r.openStored()
+	return r
+}
+
+// Batch begins writes to a group's rows. Close it, committed or not.
+func (db *DB) Batch(group uint64) *Batch {
+	if err := db.enter(); err != nil {
+		return &Batch{Reader: Reader{group: group, err: err}}
+	}
+	db.readers.Add(1)
+	b := &Batch{Reader{db: db, group: group, rows: db.groupOf(group), own: db.scratch.Get().(*scratch)}}
+	b.layers = append(b.room[:0], b.own.now())
+	b.rows.mu.Lock()
+	defer b.rows.mu.Unlock()
+	b.rows.show(&b.Reader)
+	return b
+}
+
+// Erase removes all of a group's rows. Like any batch, that is durable with the next flush.
+func (db *DB) Erase(group uint64) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.users.Done()
+	if _, damaged := db.disk.damagedGroups.LoadAndDelete(group); damaged {
+		// A tombstone would leave the file to a compaction, which could not read it.
+		return db.replace(group, func() error { return db.pebble.Excise(context.Background(), groupRange(group)) })
+	}
+	db.groupOf(group).erase()
+	// The space returns only after a write-back, which a node that has given its replicas away might never need.
+	all := groupRange(group)
+	if bytes, err := db.pebble.EstimateDiskUsage(all.Start, all.End); err == nil && int64(bytes) >= db.writer.generationBytes {
+		db.writer.want()
+	}
+	return db.disk.failure()
+}
+
+// replace runs a write that gives a group other rows in Pebble, and drops what memory has of the old.
+func (db *DB) replace(group uint64, write func() error) error {
+	return db.writer.alone(func() error {
+		g := db.groupOf(group)
+		g.forget(true)
+		defer g.forget(false)
+		return write()
+	})
+}
+
+// Groups returns the groups that have rows.
+func (db *DB) Groups() ([]uint64, error) {
+	if err := db.enter(); err != nil {
+		return nil, err
+	}
+	defer db.users.Done()
+	// Memory is asked first, since rows move from there to Pebble.
+	hasRows := map[uint64]bool{}
+	for id, g := range db.groups.Range {
+		if g.(*group).hasChanges() {
+			view := db.View(id.(uint64))
+			first := view.Scan(nil, []byte{endOfKeys})
+			hasRows[view.group] = first.Valid()
+			first.Close()
+			if view.Close(); view.Err() != nil {
+				return nil, Blame(view.Err())
+			}
+		}
+	}
+	iter, err := db.pebble.NewIter(nil)
+	if err != nil {
+		return nil, Blame(err)
+	}
+	for valid := iter.First(); valid; {
+		id := binary.BigEndian.Uint64(iter.Key())
+		if _, known := hasRows[id]; !known {
+			hasRows[id] = true
+		}
+		valid = id < math.MaxUint64 && iter.SeekGE(appendKey(nil, id+1, nil))
+	}
+	maps.DeleteFunc(hasRows, func(_ uint64, has bool) bool { return !has })
+	return slices.Sorted(maps.Keys(hasRows)), Blame(iter.Close())
+}
+
+// Flush makes every committed batch durable. On a full disk it waits for room, or until ctx ends.
+func (db *DB) Flush(ctx context.Context) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.users.Done()
+	return db.writer.flush(ctx)
+}
+
+// Full reports whether a write has lately found no room on the disk. The tables keep trying by themselves.
+func (db *DB) Full() bool { return db.disk.full() }
+
+// Close closes the tables without flushing them, once every view and batch is closed. It gives up on
+// one that stays open, such as a read that the disk never answers.
+func (db *DB) Close() error {
+	db.mu.Lock()
+	already := db.closed
+	db.closed = true
+	db.mu.Unlock()
+	if already {
+		return nil
+	}
+	db.disk.closing.Store(true)
+	close(db.writer.stop)
+	unused, closed := make(chan struct{}), make(chan error, 1)
+	go func() {
+		db.users.Wait()
+		close(unused)
+		closed <- db.pebble.Close()
+	}()
+	select {
+	case <-unused:
+		return <-closed // Pebble finishes the compaction that it has begun, however long that takes.
+	case <-time.After(closeWait):
+		db.disk.log.Error("the tables are still in use, and are abandoned", "views_and_batches", db.readers.Load(), "stacks", stacksInside())
+		db.disk.fail(errAbandoned)
+		return errors.Join(errAbandoned, db.fence.raise())
+	}
+}

@@ -1,0 +1,98 @@
+package tables
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// New files wait in these folders, which each Open removes.
+const importFolder, writeBackFolder = "import", "write-back"
+
+// newFiles writes rows, in the order of their keys, into files that Pebble can take in. The first failure sticks.
+type newFiles struct {
+	db       *DB
+	folder   string
+	category vfs.DiskWriteCategory
+	level    int // whose settings the files have
+
+	paths  []string
+	writer *sstable.Writer
+	key    []byte
+	writes uint64
+	err    error
+}
+
+func (f *newFiles) set(group uint64, key, value []byte) {
+	if f.ready(group, key) {
+		f.err = f.writer.Set(f.key, value)
+	}
+}
+
+func (f *newFiles) delete(group uint64, key []byte) {
+	if f.ready(group, key) {
+		f.err = f.writer.Delete(f.key)
+	}
+}
+
+func (f *newFiles) deleteRange(group uint64, s span) {
+	if f.ready(group, s.lower) {
+		f.err = f.writer.DeleteRange(appendKey(nil, group, s.lower), appendKey(nil, group, s.upper))
+	}
+}
+
+// ready begins every write.
+func (f *newFiles) ready(group uint64, key []byte) bool {
+	if f.err == nil && f.writer == nil {
+		f.err = f.begin()
+	}
+	f.key = appendKey(f.key[:0], group, key)
+	f.writes++
+	return f.err == nil
+}
+
+func (f *newFiles) begin() error {
+	db := f.db
+	dir := db.disk.PathJoin(db.dir, f.folder)
+	if err := db.disk.MkdirAll(dir, 0o750); err != nil {
+		return err
+	}
+	path := db.disk.PathJoin(dir, fmt.Sprintf("%d.sst", db.newFiles.Add(1)))
+	file, err := db.disk.Create(path, f.category)
+	if err != nil {
+		return err
+	}
+	f.paths = append(f.paths, path)
+	// To sync the whole file at once would hold up the log's syncs.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: db.options.BytesPerSync})
+	options := db.options.MakeWriterOptions(f.level, db.options.FormatMajorVersion.MaxTableFormat())
+	f.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	return nil
+}
+
+// endBeyond ends a file that has reached a size.
+func (f *newFiles) endBeyond(bytes uint64) {
+	if f.writer != nil && f.err == nil && f.writer.Raw().EstimatedSize() >= bytes {
+		_ = f.end() // It sticks.
+	}
+}
+
+// end syncs the file as it closes it.
+func (f *newFiles) end() error {
+	if f.writer != nil {
+		f.err, f.writer = cmp.Or(f.err, f.writer.Close()), nil
+	}
+	return f.err
+}
+
+// close removes the files that Pebble has not taken. What it fails to remove goes at the next Open.
+func (f *newFiles) close() {
+	_ = f.end()
+	for _, path := range f.paths {
+		_ = f.db.disk.Remove(path)
+	}
+	f.paths = nil
+}

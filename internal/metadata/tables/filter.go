@@ -1,0 +1,165 @@
+package tables
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A filter is built with room for the rows to double, unless memory is short.
+	filterBitsPerRow, leastFilterBitsPerRow = 24, 6
+	// rowDiskBytes is about what a small row takes in Pebble's files.
+	rowDiskBytes = 64
+	// A lookup in Pebble costs about as much as reading rowsPerMiss rows in order, and any new filter leastMisses lookups.
+	rowsPerMiss, leastMisses = 128, 64
+	// leastRows is the room that any filter has.
+	leastRows = 1024
+	// rowsPerSlice are read in about half a millisecond.
+	rowsPerSlice = 4096
+)
+
+// hashSeed is random, so that nobody can choose paths that collide.
+var hashSeed = maphash.MakeSeed()
+
+func hashOf(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
+
+// filter is a Bloom filter in which a key's bits lie in one word. A nil one may have any key.
+type filter struct{ words []atomic.Uint64 }
+
+func (f *filter) bits(hash uint64) (*atomic.Uint64, uint64) {
+	mask := uint64(1)<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+	return &f.words[hash>>32*uint64(len(f.words))>>32], mask
+}
+
+func (f *filter) add(hash uint64) {
+	if f != nil {
+		word, mask := f.bits(hash)
+		word.Or(mask)
+	}
+}
+
+// additions gathers keys for some filters. An atomic write waits for the processor's cache alone, so the words are fetched first.
+type additions struct {
+	to     [2]*filter
+	hashes []uint64
+}
+
+func (a *additions) add(hash uint64) {
+	if a.hashes = append(a.hashes, hash); len(a.hashes) == 8*fetchKeys {
+		a.flush()
+	}
+}
+
+func (a *additions) flush() {
+	for _, f := range a.to {
+		for _, hash := range a.hashes {
+			f.prefetch(hash)
+		}
+		for _, hash := range a.hashes {
+			f.add(hash)
+		}
+	}
+	a.hashes = a.hashes[:0]
+}
+
+// prefetch lets the wait for a key's word overlap with other work.
+func (f *filter) prefetch(hash uint64) {
+	if f != nil {
+		word, _ := f.bits(hash)
+		word.Load()
+	}
+}
+
+func (f *filter) mayHave(hash uint64) bool {
+	if f == nil {
+		return true
+	}
+	word, mask := f.bits(hash)
+	return word.Load()&mask == mask
+}
+
+func (f *filter) sizeBytes() int64 {
+	if f == nil {
+		return 0
+	}
+	return 8 * int64(len(f.words))
+}
+
+// setFilter needs the lock.
+func (g *group) setFilter(f *filter) {
+	g.db.filterBytes.Add(f.sizeBytes() - g.filter.sizeBytes())
+	g.filter = f
+}
+
+// missed counts lookups in which Pebble found nothing. Once they have cost as much as reading all the group's keys, that
+// is done, for a new filter. This one rule serves a restart, a filter that has filled up, and a group not worth one.
+func (g *group) missed(lookups int64) {
+	db := g.db
+	if g.misses.Add(lookups) < max(g.patience.Load(), leastMisses) || !db.filtering.CompareAndSwap(false, true) {
+		return
+	}
+	db.users.Add(1) // The caller is one, so the tables are still open.
+	go func() {
+		defer db.users.Done()
+		defer db.filtering.Store(false)
+		if err := g.renewFilter(); err != nil {
+			// Pebble has reported any damage, and lookups go on without a new filter.
+			db.disk.log.Debug("no filter was built", "group", g.id, "error", err)
+		}
+	}()
+}
+
+func (g *group) renewFilter() error {
+	all := groupRange(g.id)
+	diskBytes, err := g.db.pebble.EstimateDiskUsage(all.Start, all.End)
+	rows := int64(diskBytes/rowDiskBytes) + leastRows
+	if g.patience.Store(rows / rowsPerMiss); err == nil && g.misses.Load() < g.patience.Load() {
+		return nil
+	}
+	defer g.misses.Store(0)
+	_, old, _ := g.unwritten()
+	free, least := filtersBytes-g.db.filterBytes.Load()+old.sizeBytes(), rows*leastFilterBitsPerRow/8
+	if err != nil || free < least {
+		return err
+	}
+	// A roomy filter must not leave the groups that come later with none.
+	bytes := max(least, min(rows*filterBitsPerRow/8, free/4))
+	next := &filter{words: make([]atomic.Uint64, bytes/8)}
+	err = g.fill(next)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err == nil && g.nextFilter == next {
+		g.setFilter(next)
+	}
+	g.nextFilter = nil
+	return err
+}
+
+// fill adds the keys that Pebble has between two write-backs. Every later one adds its own.
+func (g *group) fill(next *filter) error {
+	var iter *pebble.Iterator
+	all := groupRange(g.id)
+	if err := g.db.writer.alone(func() (err error) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.nextFilter = next
+		iter, err = g.db.pebble.NewIter(&pebble.IterOptions{LowerBound: all.Start, UpperBound: all.End})
+		return err
+	}); err != nil {
+		return err
+	}
+	added := additions{to: [...]*filter{next, nil}}
+	defer added.flush()
+	for rows, valid := 1, iter.First(); valid; rows, valid = rows+1, iter.Next() {
+		added.add(hashOf(iter.Key()[prefixBytes:]))
+		if rows%rowsPerSlice == 0 {
+			if g.db.disk.giveWay(); g.db.disk.closing.Load() {
+				_ = iter.Close() // Nothing of it is used.
+				return errClosed()
+			}
+		}
+	}
+	return iter.Close()
+}

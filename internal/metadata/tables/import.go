@@ -1,0 +1,68 @@
+package tables
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// importFileBytes bounds an import's memory, since a table's index and filter are built there.
+const importFileBytes = 32 << 20
+
+// Import gathers rows in files, and then puts them in place of all of a group's rows in one step.
+type Import struct {
+	db    *DB
+	group uint64
+	files newFiles
+}
+
+// Import begins an import. Close it, committed or not.
+func (db *DB) Import(group uint64) *Import {
+	return &Import{db: db, group: group, files: newFiles{db: db, folder: importFolder, category: vfs.WriteCategoryUnspecified, level: len(db.options.Levels) - 1}}
+}
+
+// Put adds a row. Keys must rise.
+func (im *Import) Put(key []byte, row Row) error {
+	value, err := encode(nil, row)
+	if err != nil {
+		return err
+	}
+	return im.PutRaw(key, value)
+}
+
+// PutRaw adds a row as Cursor.Raw returned it. Keys must rise.
+func (im *Import) PutRaw(key, value []byte) error {
+	if len(key) > 0 && key[0] == endOfKeys {
+		return fmt.Errorf("key %q lies outside a group's rows", key)
+	}
+	im.files.set(im.group, key, value)
+	im.files.endBeyond(importFileBytes)
+	return im.files.err
+}
+
+// Commit replaces the group's rows, durably. After a crash they are all old or all new.
+// No batch of the group may be open.
+func (im *Import) Commit() error {
+	db := im.db
+	if err := im.files.end(); err != nil {
+		return err
+	}
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.users.Done()
+	// The old rows must not go back in time if the import fails, nor for a view that is made meanwhile.
+	if db.groupOf(im.group).hasChanges() {
+		if err := db.writer.flush(context.Background()); err != nil {
+			return err
+		}
+	}
+	return db.replace(im.group, func() error {
+		_, err := db.pebble.IngestAndExcise(context.Background(), im.files.paths, nil, nil, groupRange(im.group))
+		return err
+	})
+}
+
+// Close removes the files that Commit has not taken.
+func (im *Import) Close() { im.files.close() }

@@ -1,0 +1,231 @@
+package tables
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// eraseWait is how long compactions may fail on one group's damage before the other groups suffer by it.
+const eraseWait = time.Minute
+
+// ErrDamaged means that the disk works, but gave back other bytes than it was given.
+var ErrDamaged = errors.New("the tables are damaged")
+
+// Damage is a file that cannot be believed.
+type Damage struct {
+	// Group is the only one that has rows in the file, or 0 if that cannot be said. Erasing it removes the file.
+	Group uint64
+	Path  string
+	Err   error
+}
+
+// Blame marks an error as damage, unless the operating system or a newer format is its cause. Pebble has no mark of
+// its own on much of what it finds, such as a table of the wrong size.
+func Blame(err error) error {
+	errno, fromSystem := errors.AsType[syscall.Errno](err)
+	switch {
+	case err == nil, errors.Is(err, ErrDamaged), errors.Is(err, context.Canceled), fromSystem && errno != syscall.ENOENT,
+		strings.Contains(err.Error(), "format major version"), strings.Contains(err.Error(), "lock held"):
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// report tells the owner of a damaged file whose keys lie between the two.
+func (d *disk) report(path string, first, last []byte, err error) {
+	damage := Damage{Group: soleGroup(first, last), Path: path, Err: fmt.Errorf("%s: %w", path, Blame(err))}
+	if damage.Group != 0 {
+		d.damagedGroups.LoadOrStore(damage.Group, time.Now())
+	}
+	if d.onDamage != nil {
+		d.onDamage(damage)
+	}
+}
+
+func soleGroup(first, last []byte) uint64 {
+	if len(first) < prefixBytes || len(last) < prefixBytes || !slices.Equal(first[:prefixBytes], last[:prefixBytes]) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(first)
+}
+
+// erasedSoon reports whether damage that a compaction has met lies in one group, which may yet be erased.
+func (d *disk) erasedSoon(err error) bool {
+	info := pebble.ExtractDataCorruptionInfo(err)
+	if info == nil {
+		return false
+	}
+	group := soleGroup(info.Bounds.Start, info.Bounds.End.Key)
+	since, known := d.damagedGroups.Load(group)
+	return group != 0 && (!known || time.Since(since.(time.Time)) < eraseWait)
+}
+
+// written is how much the manifest should hold. Pebble takes a bad record there for the end of the file, and only
+// reads it at a start, so nothing else would notice.
+type written struct {
+	name  string
+	bytes int64
+	crc   uint32
+}
+
+// writeSome keeps count of what goes to the manifest.
+func (f *file) writeSome(p []byte) (int, error) {
+	w := f.disk.manifest.Load()
+	if w == nil || w.name != f.name {
+		return f.File.Write(p)
+	}
+	n, err := f.File.Write(slices.Clone(p)) // A vfs.File may scribble on what it is given.
+	p = p[:max(n, 0)]
+	f.disk.manifest.CompareAndSwap(w, &written{name: w.name, bytes: w.bytes + int64(len(p)), crc: crc32.Update(w.crc, crc32.IEEETable, p)})
+	return n, err
+}
+
+// tableFile is a file, and the keys of all the tables that lie in it.
+type tableFile struct{ first, last []byte }
+
+// Scrub reads every file past Pebble's cache, and reports those that are damaged to Options.Damaged. pace is
+// called with the size of each before it is read, and may end the scrub. An error is not damage.
+func (db *DB) Scrub(pace func(bytes int64) error) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.users.Done()
+	if err := db.scrubManifest(); err != nil {
+		return err
+	}
+	files, err := db.tableFiles()
+	if err != nil {
+		return err
+	}
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		err := Blame(db.scrubTable(path, pace))
+		if !errors.Is(err, ErrDamaged) {
+			if err != nil {
+				return err
+			}
+			continue
+		}
+		// A compaction may have removed it meanwhile.
+		current, listErr := db.tableFiles()
+		if listErr != nil {
+			return listErr
+		}
+		if file, live := current[path]; live {
+			db.disk.report(path, file.first, file.last, err)
+		}
+	}
+	return nil
+}
+
+// Uses reports whether a table's file is still in use. One that a report names may have gone since.
+func (db *DB) Uses(path string) bool {
+	if db.enter() != nil {
+		return false
+	}
+	defer db.users.Done()
+	files, _ := db.tableFiles() // It fails only when it is asked for more than this.
+	_, used := files[path]
+	return used
+}
+
+func (db *DB) tableFiles() (map[string]tableFile, error) {
+	levels, err := db.pebble.SSTables()
+	files := map[string]tableFile{}
+	for _, table := range slices.Concat(levels...) {
+		path := db.disk.PathJoin(db.dir, table.BackingSSTNum.String()+".sst")
+		file, shared := files[path]
+		if !shared || slices.Compare(table.Smallest.UserKey, file.first) < 0 {
+			file.first = table.Smallest.UserKey
+		}
+		if slices.Compare(table.Largest.UserKey, file.last) > 0 {
+			file.last = table.Largest.UserKey
+		}
+		files[path] = file
+	}
+	return files, err
+}
+
+func (db *DB) scrubTable(path string, pace func(bytes int64) error) error {
+	f, err := db.disk.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err == nil && pace(readable.Size()) != nil {
+		err = context.Canceled
+	}
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, db.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+func (db *DB) scrubManifest() error {
+	want := db.disk.manifest.Load()
+	if want == nil {
+		return nil
+	}
+	err := Blame(want.check(db.disk.FS))
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if replaced := db.disk.manifest.Load().name != want.name; !replaced || !errors.Is(err, fs.ErrNotExist) {
+		db.disk.report(want.name, nil, nil, err)
+	}
+	return nil
+}
+
+func (w *written) check(files vfs.FS) error {
+	f, err := files.Open(w.name)
+	if err != nil {
+		return err
+	}
+	sum := crc32.NewIEEE()
+	if _, err = io.CopyN(sum, f, w.bytes); err == nil && sum.Sum32() != w.crc {
+		err = errors.New("it does not hold what was written to it")
+	}
+	return errors.Join(err, f.Close())
+}
+
+// Open implements vfs.FS.
+func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if d.failure() != nil {
+		if f, err := d.spill.Open(d.PathBase(name)); err == nil {
+			return f, nil
+		}
+	}
+	f, err := d.FS.Open(name, options...)
+	if err != nil || !isTable(name) {
+		return f, err
+	}
+	return tableReader{f}, nil
+}
+
+// tableReader has Pebble treat a table that was cut short as it does a bad checksum. It would try again for ever.
+type tableReader struct{ vfs.File }
+
+func (t tableReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := t.File.ReadAt(p, offset)
+	if n < len(p) && errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: the file ends before byte %d", pebble.ErrCorruption, offset+int64(len(p)))
+	}
+	return n, err
+}

@@ -1,0 +1,243 @@
+// Package tables keeps the state of all of a node's groups in one Pebble database, each group under its own
+// prefix, with the recent changes in memory above it. The Raft log is the only log: a crash returns each group to some
+// earlier batch, from which the entries are applied again. docs/tables.md has the design.
+//
+// Reads do not return errors one by one. The first failure sticks, and nothing that was read or
+// written may be believed until Err has returned nil. That keeps state machines plain.
+package tables
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// rowFormat leads every value.
+const rowFormat = 1
+
+// endOfKeys is the byte that no key begins with.
+const endOfKeys = 0xff
+
+// Row is a message that can be stored.
+type Row interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// maxLayers are a batch's own writes, the active memtable and the frozen one.
+const maxLayers = 3
+
+// Reader reads one group's rows. It is for one goroutine at a time.
+//
+// Keys that begin with a zero byte belong to consensus, and none may begin with 0xff.
+type Reader struct {
+	db   *DB // nil once closed, or if the tables were
+	rows *group
+	own  *scratch // nil in a view
+
+	// These are the group as it was when the reader was made. The topmost layer comes first.
+	layers []layer
+	room   [maxLayers]layer
+	active *memtable
+	filter *filter
+	// stored is Pebble's rows. It is an iterator, not one of Pebble's snapshots: an import takes rows from under those, and
+	// closing one waits for the manifest. A batch has none, and reads Pebble as it is, since no later change can have got there.
+	stored *pebble.Iterator
+
+	// expected are the hashes of keys that are about to be read.
+	expected []uint64
+
+	group uint64
+	key   []byte
+	err   error
+	work  int
+	// reads have reached Pebble, and misses are the lookups among them that found nothing.
+	reads, misses uint64
+}
+
+// Err returns the first failure of any read or write.
+func (r *Reader) Err() error {
+	if r.db != nil {
+		r.Fail(r.db.disk.failure())
+	}
+	return r.err
+}
+
+// Work counts the reads, cursor moves and writes so far, and one more for each bytesPerWork decoded. It
+// follows from the rows alone, so it is the same on every replica, and can bound what an entry does.
+func (r *Reader) Work() int { return r.work }
+
+// Uncounted leaves some reads out of Work. It is for those that only fill a cache, and so differ between replicas.
+func (r *Reader) Uncounted(read func()) {
+	work := r.work
+	read()
+	r.work = work
+}
+
+const bytesPerWork = 512
+
+// Fail records that the rows contradict each other, which is as final as a failed read.
+func (r *Reader) Fail(err error) {
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// Close releases the view, or drops what the batch has not committed.
+func (r *Reader) Close() {
+	if r.db == nil {
+		return
+	}
+	r.err = r.Err()
+	if r.stored != nil {
+		r.Fail(r.stored.Close())
+	}
+	if r.own != nil {
+		r.own.reset()
+		r.db.scratch.Put(r.own)
+	}
+	if r.db.reads.Add(r.reads); r.misses > 0 {
+		r.rows.missed(int64(r.misses))
+	}
+	r.db.readers.Add(-1)
+	r.db.users.Done()
+	r.db, r.own, r.stored, r.active, r.filter = nil, nil, nil, nil, nil
+	clear(r.layers)
+}
+
+// open reports whether there is anything to read or write, and fails if there is not.
+func (r *Reader) open() bool {
+	if r.db == nil {
+		r.Fail(errors.New("the rows are closed"))
+	}
+	return r.db != nil
+}
+
+// readable is false after the first failure too. Each read of a damaged table takes retryPause, and a caller may
+// make thousands before it looks at Err.
+func (r *Reader) readable() bool { return r.open() && r.err == nil }
+
+// Get reads a row into an empty message, and reports whether there was one.
+func (r *Reader) Get(key []byte, row Row) bool {
+	if !r.readable() {
+		return false
+	}
+	r.work++
+	r.fetchExpected()
+	hash := hashOf(key)
+	value, settled := r.recent(key, hash)
+	found := len(value) > 0
+	if !settled && r.filter.mayHave(hash) {
+		value, found = r.older(key, hash)
+	}
+	if found {
+		r.decode(key, value, row)
+	}
+	return found && r.err == nil
+}
+
+// recent looks in the layers, which Pebble may not have yet.
+func (r *Reader) recent(key []byte, hash uint64) (value []byte, settled bool) {
+	r.rows.mu.Lock()
+	defer r.rows.mu.Unlock()
+	r.filter.prefetch(hash)
+	for _, l := range r.layers {
+		l.m.index.prefetch(hash)
+	}
+	for _, l := range r.layers {
+		if value, settled = l.get(key, hash); settled {
+			break
+		}
+	}
+	return value, settled
+}
+
+// older finds what Pebble has. The memtables that have been written back no longer change, and need no lock.
+func (r *Reader) older(key []byte, hash uint64) (value []byte, found bool) {
+	newest := r.layers[len(r.layers)-1].m.below.Load()
+	for m := newest; m != nil; m = m.below.Load() {
+		m.index.prefetch(hash)
+	}
+	for m := newest; m != nil; m = m.below.Load() {
+		if value, settled := m.now().get(key, hash); settled {
+			if m.below.Load() == nil {
+				r.keepCopy(key, hash, value)
+			}
+			return value, len(value) > 0
+		}
+	}
+	if r.own != nil {
+		return r.latest(key)
+	}
+	// To Pebble's default comparer the prefix is the whole key, so this is an exact search that uses its filters.
+	if r.reads++; !r.stored.SeekPrefixGE(r.prefixed(key)) {
+		r.misses++
+		r.Fail(r.stored.Error())
+		return nil, false
+	}
+	value, err := r.stored.ValueAndErr()
+	if r.Fail(err); err == nil {
+		r.keepCopy(key, hash, value)
+	}
+	return value, err == nil
+}
+
+// latest is a batch's lookup in Pebble. It stops at the first level that has the key, where an iterator would open all of them.
+func (r *Reader) latest(key []byte) (value []byte, found bool) {
+	r.reads++
+	value, held, err := r.db.pebble.Get(r.prefixed(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		r.misses++
+	} else if r.Fail(err); err == nil {
+		r.own.read = append(r.own.read[:0], value...)
+		r.Fail(held.Close())
+	}
+	return r.own.read, err == nil
+}
+
+// keepCopy holds on to a row that memory lacks, or would lose next. What a batch reads it nearly always goes on to change.
+func (r *Reader) keepCopy(key []byte, hash uint64, value []byte) {
+	if r.own == nil && len(value) > 0 && len(value) <= maxCopyBytes {
+		r.rows.note(r.active, func() { r.active.keepCopy(key, hash, value) })
+	}
+}
+
+func (r *Reader) openStored() {
+	var err error
+	r.stored, err = r.db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	r.Fail(err)
+}
+
+func (r *Reader) newIter(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
+	if r.stored == nil {
+		return r.db.pebble.NewIter(bounds)
+	}
+	return r.stored.Clone(pebble.CloneOptions{IterOptions: bounds})
+}
+
+func (r *Reader) decode(key, value []byte, row Row) {
+	r.work += len(value) / bytesPerWork
+	if len(value) == 0 || value[0] != rowFormat {
+		r.Fail(fmt.Errorf("row %q of group %x has an unknown format", key, r.group))
+	} else if err := row.UnmarshalVT(value[1:]); err != nil {
+		r.Fail(fmt.Errorf("row %q of group %x: %w", key, r.group, err))
+	}
+}
+
+// prefixed returns a key as Pebble has it. Its result is valid until its next call.
+func (r *Reader) prefixed(key []byte) []byte {
+	r.key = appendKey(r.key[:0], r.group, key)
+	return r.key
+}
+
+const prefixBytes = 8
+
+func appendKey(to []byte, group uint64, key []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(to, group), key...)
+}
+
+// Group says whose rows these are.
+func (r *Reader) Group() uint64 { return r.group }

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
+)
+
+const (
+	formatsFile = "formats"
+	// dataFormat must rise with the format of any file or row in a node's directory, or of any message between nodes.
+	// That of namespaces' entries counts by itself.
+	dataFormat = 1
+)
+
+func ownFormats() *fleetpb.Formats {
+	return &fleetpb.Formats{Data: dataFormat, Entries: namespace.EntryFormat}
+}
+
+func describeFormats(f *fleetpb.Formats) string { return fmt.Sprintf("%d.%d", f.Data, f.Entries) }
+
+// Formats names what this build stores and sends. Builds that agree on it can serve one cluster together.
+func Formats() string { return describeFormats(ownFormats()) }
+
+// checkFormats comes before any part is opened, since a part may take a format that it does not know for damage, and mend it.
+// A record that is missing or damaged is written anew: to refuse would cost a node for the sake of a few bytes.
+func checkFormats(c Config) error {
+	found, own := &fleetpb.Formats{}, ownFormats()
+	switch err := membership.LoadRecord(c.FS, c.Dir, formatsFile, found); {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, membership.ErrChecksum):
+		if err := membership.SaveRecord(c.FS, c.Dir, formatsFile, own); err != nil {
+			c.Log.Warn("cannot record the directory's format", "error", err)
+		}
+		return nil
+	case err != nil:
+		return err
+	case found.Data == own.Data && found.Entries == own.Entries:
+		return nil
+	}
+	age := "an older"
+	if found.Data > own.Data || found.Entries > own.Entries {
+		age = "a newer"
+	}
+	return errs.New(errs.Invalid, "%s holds data of %s format, %s, and this build opens only %s; nothing was changed. Run the build that wrote it",
+		c.Dir, age, describeFormats(found), describeFormats(own))
+}

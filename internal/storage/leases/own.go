@@ -1,0 +1,44 @@
+package leases
+
+import (
+	"time"
+
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// Open returns a lease for one large upload, which ends when that releases it: so what it leaves unused is free at once, whatever
+// other writers do. It has already taken `bytes`, which may be 0 if the size is not known. An upload into a
+// transaction names it, to draw on what that has reserved.
+func (k *Keeper) Open(ns *clusterpb.Namespace, transaction string, bytes uint64) (*Lease, error) {
+	reserve := &pb.Reserve{LifeMs: uint64(k.life.Milliseconds()), NeedBytes: bytes, Own: true, Transaction: transaction}
+	if bytes == 0 {
+		reserve.SpareBytes = minSpareBytes
+	}
+	sentAt := time.Now()
+	// The caller cannot call this off, since nobody would then end the lease.
+	result, err := k.propose(k.ctx, ns, reserve)
+	if err != nil {
+		return nil, err
+	}
+	l := k.newLease(ns, result, sentAt)
+	l.users, l.retired, l.takenBytes, l.sized = 1, true, bytes, bytes > 0
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.used[l] = struct{}{}
+	return l, nil
+}
+
+// Shrink gives back all but `bytes` of what Open took. From then on the writer takes budget as it goes.
+func (l *Lease) Shrink(bytes uint64) {
+	k := l.keeper
+	if _, err := k.propose(k.ctx, l.ns, &pb.Reserve{Lease: l.id, NeedBytes: bytes, Shrink: true}); err != nil {
+		k.log.Debug("could not shrink a lease", "namespace", l.ns.Name, "error", err)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	l.takenBytes, l.budgetBytes, l.sized, l.shrunkAt = bytes, bytes, false, time.Now()
+}
+
+// FreeBytes returns how much of the namespace's cap was free once the lease had its present budget.
+func (l *Lease) FreeBytes() uint64 { return l.freeBytes.Load() }

@@ -1,0 +1,117 @@
+package packs
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+)
+
+const readsAtOnce = 16
+
+// Wanted is a whole block that ReadMany is to read, and why it could not.
+type Wanted struct {
+	Namespace uint64
+	Place     *blockpb.Place
+	Into      []byte
+	Err       error
+}
+
+// ReadMany is Read for many blocks of any namespaces, each pack's together and in order. It asks few stores, this node's
+// first, and each for all that it is to give at once. Whatever that does not yield is read the usual way.
+func (p *Packs) ReadMany(ctx context.Context, wanted []Wanted) {
+	b := batch{Packs: p, ranges: map[transport.Peer][]store.Range{}}
+	for _, w := range wanted {
+		if len(w.Into) <= store.SmallBytes {
+			clear(w.Into) // Only the hash tells a failed read, and a buffer that is used again may hold the very block.
+		}
+	}
+	for rest := wanted; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].Namespace == rest[0].Namespace && samePack(rest[n].Place, rest[0].Place) {
+			n++
+		}
+		b.plan(rest[0].Namespace, rest[:n])
+		rest = rest[n:]
+	}
+	b.fetch(ctx)
+
+	var work errgroup.Group
+	work.SetLimit(readsAtOnce)
+	var slice background.Slice
+	for i := range wanted {
+		slice.GiveWay()
+		if w := &wanted[i]; w.Err == nil && (len(w.Into) > store.SmallBytes || !matches(w.Place.Block, w.Into)) {
+			work.Go(func() error {
+				w.Err = p.Read(ctx, w.Namespace, w.Place, 0, w.Into)
+				return nil
+			})
+		}
+	}
+	_ = work.Wait() // Each has its own error.
+}
+
+func samePack(a, b *blockpb.Place) bool {
+	x, y := a.GetPack().GetId(), b.GetPack().GetId()
+	return x.GetLease() == y.GetLease() && x.GetWriter() == y.GetWriter() && x.GetNumber() == y.GetNumber()
+}
+
+// batch is what each store is asked for.
+type batch struct {
+	*Packs
+	ranges map[transport.Peer][]store.Range
+}
+
+// plan adds the small blocks of one pack, as far as they lie in shards that are expected to answer.
+func (b *batch) plan(namespace uint64, blocks []Wanted) {
+	for i := range blocks {
+		w := &blocks[i]
+		if w.Err = checkPlace(w.Place, 0, len(w.Into)); w.Err == nil && len(w.Into) != int(w.Place.Block.Size) {
+			w.Err = errs.New(errs.Invalid, "a block of %d bytes does not fill %d", w.Place.Block.Size, len(w.Into))
+		}
+	}
+	if blocks[0].Err != nil {
+		return
+	}
+	r := b.newReader(namespace, blocks[0].Place.Pack)
+	if own := slices.IndexFunc(r.pack.Shards, func(s *blockpb.Shard) bool { return holder(s) == b.net.Self() }); own >= 0 {
+		r.first = own
+	} else if asked := slices.IndexFunc(r.pack.Shards, func(s *blockpb.Shard) bool { return b.ranges[holder(s)] != nil }); asked >= 0 {
+		r.first = asked
+	}
+	bestCopy, _ := r.best(0)
+	for _, w := range blocks {
+		if w.Err != nil || len(w.Into) > store.SmallBytes || int(w.Place.Offset)+len(w.Into) > int(r.pack.Size) {
+			continue
+		}
+		for _, p := range r.cut(int(w.Place.Offset), w.Into) {
+			if r.data == 1 {
+				p.shard = bestCopy
+			}
+			if r.prospect(p.shard) == sound {
+				shard := r.pack.Shards[p.shard]
+				b.ranges[holder(shard)] = append(b.ranges[holder(shard)], store.Range{Name: block.NameOf(namespace, r.pack, shard), Offset: p.offset, Into: p.into})
+			}
+		}
+	}
+}
+
+// fetch leaves failures to the hashes, which find them too. It does not wait long for a store, since Read can go around it.
+func (b *batch) fetch(ctx context.Context) {
+	var work errgroup.Group
+	work.SetLimit(readsAtOnce)
+	for from, ranges := range b.ranges {
+		work.Go(func() error {
+			b.stores.GetMany(ctx, from, ranges, basePatience/patiencePerLag)
+			return nil
+		})
+	}
+	_ = work.Wait()
+}

@@ -1,0 +1,333 @@
+package packs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+const (
+	// Once a third of the receipts are in, a send lags after this long, a few times what they took, and the time
+	// that its bytes need on a fair link. Until then it lags after a part of the write's patience.
+	minLag             = 100 * time.Millisecond
+	minSmallLag        = 10 * time.Millisecond
+	lagFactor          = 3
+	fairBytesPerSecond = 64 << 20
+	patiencePerLag     = 4
+
+	// maxSharedBytes bounds the packs that share their messages.
+	maxSharedBytes = 2 << 20
+
+	maxPendingPerShard = 4
+	rollCallTimeout    = time.Second
+)
+
+// tolerance says which stores will do. A write takes a worse one only when it finds no better.
+type tolerance int
+
+const (
+	onlyPrompt tolerance = iota
+	alsoLaggards
+	alsoSuspects
+)
+
+// send is the trip of one shard of each pack to one store.
+type send struct {
+	store   *clusterpb.Node
+	receipt *blockpb.Shard
+	started time.Time
+
+	pending, late bool
+	err           error // why it is no receipt, or no longer one
+}
+
+type outcome struct {
+	send *send
+	err  error
+}
+
+// write takes packs of one scheme to the same stores. Only one goroutine touches it.
+type write struct {
+	*Packs
+	packs      []*Unwritten
+	shards     [][][]byte // by place in the stripe, and then by pack
+	shardBytes int        // that each store gets
+	cells      []uint32   // of the packs' homes
+	deadline   time.Time
+	busy       bool // its writer is
+
+	tolerance tolerance
+	placement *cluster.Placement
+
+	sends    [][]*send // by shard, oldest first
+	winners  []*send   // by shard; nil while it has no receipt
+	outcomes chan outcome
+	lagAfter time.Duration
+
+	sent, pending, stored int
+}
+
+// Unwritten is a pack whose Id, Scheme and Blocks are set. Data is the blocks end to end, and needs the capacity
+// up to block.CodedBytes, for padding and parity.
+type Unwritten struct {
+	Namespace uint64
+	Pack      *blockpb.Pack
+	Data      []byte
+	// Err is what Write would have returned.
+	Err error
+}
+
+// Write stores one pack, and fills in its Size and Shards. It gets a receipt for every shard, or fails with
+// errs.Unavailable or errs.Full; either way the ID is spent.
+func (p *Packs) Write(ctx context.Context, namespace uint64, pack *blockpb.Pack, data []byte) error {
+	return p.WriteAll(ctx, []*Unwritten{{Namespace: namespace, Pack: pack, Data: data}})
+}
+
+// WriteAll is Write for packs of any namespaces, and returns the first of their errors. Small packs of one scheme, whose
+// homes have the same cells, go to one copyset, and cost each of its stores one message and one sync.
+func (p *Packs) WriteAll(ctx context.Context, all []*Unwritten) (err error) {
+	var writes []*write
+	m := p.maps.Map()
+	for _, u := range all {
+		if u.Err = checkContents(u.Pack, len(u.Data)); u.Err != nil {
+			continue
+		}
+		shardBytes := block.ShardBytes(u.Pack.Scheme, len(u.Data))
+		cells := m.CellsOf(u.Namespace)
+		i := slices.IndexFunc(writes, func(w *write) bool { return slices.Equal(w.cells, cells) && w.hasRoom(u.Pack.Scheme, shardBytes) })
+		if i < 0 {
+			i, writes = len(writes), append(writes, &write{Packs: p, cells: cells})
+		}
+		writes[i].packs, writes[i].shardBytes = append(writes[i].packs, u), writes[i].shardBytes+shardBytes
+	}
+	var others sync.WaitGroup
+	for i, w := range writes {
+		if i < len(writes)-1 {
+			others.Go(func() { w.conclude(w.store(ctx)) })
+		} else {
+			w.conclude(w.store(ctx))
+		}
+	}
+	others.Wait()
+	for _, u := range all {
+		err = cmp.Or(err, u.Err)
+	}
+	return err
+}
+
+func (w *write) scheme() *block.Scheme { return w.packs[0].Pack.Scheme }
+
+func (w *write) hasRoom(scheme *block.Scheme, shardBytes int) bool {
+	return scheme.Data == w.scheme().Data && scheme.Parity == w.scheme().Parity &&
+		!w.streamed() && shardBytes <= store.SmallBytes && (w.shardBytes+shardBytes)*int(scheme.Data) <= maxSharedBytes
+}
+
+func (w *write) streamed() bool { return len(w.packs) == 1 && w.shardBytes > store.SmallBytes }
+
+func (w *write) store(ctx context.Context) error {
+	w.busy = w.traffic.note()
+	if err := w.placeNear(w.scheme()); err != nil {
+		return err
+	}
+	width := block.Width(w.scheme())
+	w.shards = make([][][]byte, width)
+	for _, u := range w.packs {
+		shards, err := w.coder.Encode(w.scheme(), u.Data)
+		if err != nil {
+			return errs.From(err, errs.Invalid)
+		}
+		for i, shard := range shards {
+			w.shards[i] = append(w.shards[i], shard)
+		}
+	}
+	patience := patienceFor(w.shardBytes * width)
+	w.deadline, w.lagAfter = time.Now().Add(patience), patience/patiencePerLag
+	w.sends, w.winners = make([][]*send, width), make([]*send, width)
+	w.outcomes = make(chan outcome, width*maxPendingPerShard)
+
+	ctx, cancel := context.WithDeadline(ctx, w.deadline)
+	err := w.run(ctx)
+	cancel()
+	// A small shard was copied when it was sent, but a stream reads data until it is done.
+	for ; w.streamed() && w.pending > 0; w.pending-- {
+		<-w.outcomes
+	}
+	return err
+}
+
+// conclude gives each pack its receipts, or the error.
+func (w *write) conclude(err error) {
+	if err == nil {
+		w.noteLaggards()
+	}
+	for _, u := range w.packs {
+		if u.Err = err; err == nil {
+			u.Pack.Size, u.Pack.Shards = uint32(len(u.Data)), make([]*blockpb.Shard, len(w.winners))
+			for i, winner := range w.winners {
+				u.Pack.Shards[i] = winner.receipt.CloneVT()
+			}
+			u.Pack.PassedOver = w.passedOver()
+		}
+	}
+}
+
+func (w *write) passedOver() (shards []*blockpb.Shard) {
+	for i, sends := range w.sends {
+		for _, s := range sends {
+			if s != w.winners[i] && !errors.Is(s.err, transport.ErrNotSent) {
+				shards = append(shards, s.receipt.CloneVT())
+			}
+		}
+	}
+	return shards
+}
+
+// place would rather have a doubtful store of its own cells than a stranger. A writer that is itself slow or cut off
+// doubts every store, and to dial the whole cluster would only make that worse.
+func (w *write) place(scheme *block.Scheme, shardBytes int) (err error) {
+	m, usable := w.maps.Map(), w.usable
+	for w.tolerance = onlyPrompt; w.tolerance <= alsoSuspects; w.tolerance++ {
+		if w.placement = m.PlaceIn(w.cells, scheme, shardBytes, usable); w.placement != nil {
+			return nil
+		}
+	}
+	for w.tolerance = onlyPrompt; w.tolerance <= alsoSuspects; w.tolerance++ {
+		if w.placement, err = m.Place(scheme, shardBytes, usable); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// usable asks the newest map, which the placement's own may have fallen behind.
+func (w *write) usable(node uint32) bool {
+	record := w.maps.Map().Node(node)
+	return cluster.InService(record) && !record.Down &&
+		(w.tolerance >= alsoLaggards || !w.laggards.has(node) && !w.net.Cold(node)) &&
+		(w.tolerance >= alsoSuspects || !w.net.Suspect(node))
+}
+
+func (w *write) run(ctx context.Context) error {
+	for i := range w.shards {
+		w.start(ctx, i)
+	}
+	lag := time.NewTimer(w.lagAfter)
+	defer lag.Stop()
+	for {
+		select {
+		case o := <-w.outcomes:
+			w.record(o)
+		case <-lag.C:
+		case <-ctx.Done():
+			return errs.New(errs.Unavailable, "%d of a pack's %d shards were stored in time: %v",
+				w.settled(), len(w.shards), context.Cause(ctx))
+		}
+		for len(w.outcomes) > 0 {
+			w.record(<-w.outcomes)
+		}
+		w.markLate()
+		for {
+			if err := w.mend(ctx); err != nil {
+				return err
+			}
+			if w.settled() < len(w.shards) {
+				break
+			}
+			if w.confirm(ctx) {
+				return nil
+			}
+		}
+		lag.Reset(w.untilLate())
+	}
+}
+
+// start sends shard i to the store that is chosen for it, under a new name.
+func (w *write) start(ctx context.Context, i int) {
+	node := w.placement.Chosen[i]
+	// The record from the newest map, if there is one, since the gate wants the current incarnation.
+	incarnation := max(node.Incarnation, w.maps.Map().Node(node.Id).GetIncarnation())
+	s := &send{
+		store: node, started: time.Now(), pending: true,
+		receipt: &blockpb.Shard{Node: node.Id, Incarnation: incarnation, Send: uint32(w.sent)},
+	}
+	w.sends[i] = append(w.sends[i], s)
+	w.sent++
+	w.pending++
+	outcomes, timeout := w.outcomes, max(time.Until(w.deadline), time.Millisecond)
+	done := func(err error) { outcomes <- outcome{s, err} }
+	shards := make([]store.Put, len(w.packs))
+	for n, u := range w.packs {
+		shards[n] = store.Put{Name: u.shardName(s), Data: w.shards[i][n]}
+	}
+	if len(shards) == 1 {
+		w.stores.Start(ctx, holder(s.receipt), shards[0].Name, shards[0].Data, timeout, done)
+	} else {
+		w.stores.StartAll(holder(s.receipt), shards, timeout, done)
+	}
+}
+
+func (u *Unwritten) shardName(s *send) block.ShardName {
+	return block.NameShard(u.Namespace, u.Pack.Id, s.receipt.Send)
+}
+
+func holder(shard *blockpb.Shard) transport.Peer {
+	return transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}
+}
+
+func (w *write) record(o outcome) {
+	w.pending--
+	o.send.pending, o.send.err = false, o.err
+	if o.err != nil {
+		return
+	}
+	if w.stored++; w.stored == (len(w.shards)+2)/3 {
+		least := minSmallLag
+		if w.streamed() || w.unhurried || !w.busy {
+			least = minLag
+		}
+		fair := least + lagFactor*time.Since(o.send.started) + transferTime(w.shardBytes, fairBytesPerSecond)
+		w.lagAfter = min(w.lagAfter, fair)
+	}
+}
+
+func (w *write) markLate() {
+	now := time.Now()
+	for _, sends := range w.sends {
+		for _, s := range sends {
+			s.late = s.late || s.pending && now.Sub(s.started) >= w.lagAfter
+		}
+	}
+}
+
+// untilLate returns how long it is until the next send will lag.
+func (w *write) untilLate() time.Duration {
+	now, next := time.Now(), w.lagAfter
+	for _, sends := range w.sends {
+		for _, s := range sends {
+			if s.pending && !s.late {
+				next = min(next, w.lagAfter-now.Sub(s.started))
+			}
+		}
+	}
+	return next
+}
+
+func (w *write) settled() (shards int) {
+	for _, winner := range w.winners {
+		if winner != nil {
+			shards++
+		}
+	}
+	return shards
+}

@@ -1,0 +1,211 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+const (
+	maxQueuedRecords = 16 << 10
+	maxQueuedBytes   = 64 << 20
+	// maxBatchBytes keeps the first record of a batch from waiting long for the last.
+	maxBatchBytes = 2 << 20
+)
+
+// pending is a record on its way into the log. done gets nil once it is synced and in the index.
+type pending struct {
+	header
+	sums, data []byte
+	from       position // of the original, if this is a copy
+	done       func(error)
+}
+
+// appender is the one goroutine that writes the log. It takes whatever waits, and syncs once for all of it.
+type appender struct {
+	disk        *disk
+	index       *index
+	queue       chan []*pending
+	errands     chan func(*tail)
+	queuedBytes atomic.Int64
+	stopped     chan struct{}
+
+	tail    tail
+	novelty *novelty
+	records []byte
+	entries []entry
+}
+
+func startAppender(d *disk, x *index, last segmentID) *appender {
+	a := &appender{
+		disk: d, index: x, queue: make(chan []*pending, maxQueuedRecords), stopped: make(chan struct{}),
+		errands: make(chan func(*tail)), novelty: newNovelty(x), tail: tail{disk: d, end: position{segment: last}},
+	}
+	go a.run()
+	return a
+}
+
+// add never blocks. The records share a batch. The caller holds the claim on each name until done.
+func (a *appender) add(records ...*pending) {
+	bytes := 0
+	for _, p := range records {
+		bytes += len(p.data)
+	}
+	if a.queuedBytes.Add(int64(bytes)) <= maxQueuedBytes {
+		select {
+		case a.queue <- records:
+			return
+		default:
+		}
+	}
+	for _, p := range records {
+		a.finish(p, errs.New(errs.Overloaded, "too many shards wait for the store's disk"))
+	}
+}
+
+func (a *appender) finish(p *pending, err error) {
+	a.queuedBytes.Add(-int64(len(p.data)))
+	p.done(err)
+}
+
+func (a *appender) stop() {
+	close(a.queue)
+	<-a.stopped
+}
+
+// inTurn runs errand between two batches, and waits for it.
+func (a *appender) inTurn(errand func(*tail)) {
+	done := make(chan struct{})
+	a.errands <- func(t *tail) {
+		defer close(done)
+		errand(t)
+	}
+	<-done
+}
+
+func (a *appender) run() {
+	defer close(a.stopped)
+	defer a.tail.close()
+	var batch []*pending
+	for {
+		select {
+		case errand := <-a.errands:
+			errand(&a.tail)
+		case first, open := <-a.queue:
+			if !open {
+				return
+			}
+			batch = a.writeBatch(append(batch[:0], first...))
+			clear(batch)
+		}
+	}
+}
+
+// writeBatch adds whatever waits to a batch, and finishes them all.
+func (a *appender) writeBatch(batch []*pending) []*pending {
+	bytes := 0
+	for counted := 0; counted < len(batch); counted++ {
+		bytes += batch[counted].recordBytes()
+		if counted == len(batch)-1 && bytes < maxBatchBytes && len(a.queue) > 0 {
+			batch = append(batch, <-a.queue...)
+		}
+	}
+	for rest := a.sift(batch, bytes); len(rest) > 0; {
+		n, err := a.write(rest)
+		for _, p := range rest[:n] {
+			a.finish(p, coded(err))
+		}
+		rest = rest[n:]
+	}
+	return batch
+}
+
+func (p *pending) isCopy() bool { return p.from != position{} }
+
+// sift finishes the records that are not to be written, and returns the others. A copy may use the disk's
+// reserve, since it is how room is made.
+func (a *appender) sift(batch []*pending, batchBytes int) []*pending {
+	refusal := a.disk.admit(batchBytes)
+	f := a.index.finder()
+	defer f.close()
+	wanted := batch[:0]
+	for _, p := range batch {
+		var err error
+		if !p.isCopy() {
+			err = cmp.Or(a.checkNew(&f, p.name), refusal)
+		}
+		if err != nil {
+			a.finish(p, err)
+		} else {
+			wanted = append(wanted, p)
+		}
+	}
+	return wanted
+}
+
+func (a *appender) checkNew(f *finder, name block.ShardName) error {
+	if a.novelty.certain(name) {
+		return nil
+	}
+	_, taken, err := f.find(name)
+	if taken {
+		return errTaken(name)
+	}
+	return err
+}
+
+// write stores as many records as fit one segment, and returns how many its result is for.
+func (a *appender) write(batch []*pending) (int, error) {
+	if err := a.disk.failure(); err != nil {
+		return len(batch), err
+	}
+	onlyCopies := !slices.ContainsFunc(batch, func(p *pending) bool { return !p.isCopy() })
+	if a.tail.room() < batch[0].recordBytes() {
+		if err := a.tail.advance(onlyCopies); err != nil {
+			return len(batch), err
+		}
+	}
+	a.records, a.entries = a.records[:0], a.entries[:0]
+	for _, p := range batch {
+		if len(a.records)+p.recordBytes() > a.tail.room() {
+			break
+		}
+		at := position{a.tail.end.segment, a.tail.end.offset + uint32(len(a.records))}
+		a.entries = append(a.entries, entry{header: p.header, at: at, from: p.from})
+		if !p.isCopy() {
+			a.disk.churnBytes.Add(int64(p.recordBytes()))
+		}
+		a.records = append(append(p.append(a.records, at), p.sums...), p.data...)
+	}
+	a.records = append(a.records, make([]byte, endBytes)...)
+	if err := a.tail.write(a.records); err != nil {
+		return len(a.entries), err
+	}
+	if !onlyCopies {
+		a.tail.prepare()
+	}
+	if err := a.index.add(a.entries, a.tail.end, applyWritten); err != nil {
+		a.disk.fail(err) // a later checkpoint would pass these records by
+		return len(a.entries), err
+	}
+	return len(a.entries), nil
+}
+
+// applyWritten points a row to a record that has just been synced. A copy takes over the row of its original
+// as that is now: it may have been trashed, or purged, while the copy was written.
+func applyWritten(e *edit, written entry) error {
+	if written.from == (position{}) {
+		e.replace(written.name, place{}, written.place())
+		return nil
+	}
+	before, _, err := e.find(written.name)
+	if err == nil && before.at == written.from {
+		after := before
+		after.at = written.at
+		e.replace(written.name, before, after)
+	}
+	return err
+}

@@ -1,0 +1,25 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// setDirect has a file's writes go past the page cache, or through it again. It reports whether the file system agreed.
+func setDirect(file vfs.File, direct bool) bool {
+	flags := 0
+	if direct {
+		flags = unix.O_DIRECT
+	}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
+	return err == nil
+}
+
+// uncached reports whether reading a byte is known to need the disk.
+func uncached(file vfs.File, offset int64) bool {
+	var b [1]byte
+	_, err := unix.Preadv2(int(file.Fd()), [][]byte{b[:]}, offset, unix.RWF_NOWAIT)
+	return errors.Is(err, unix.EAGAIN)
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package store
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+func setDirect(vfs.File, bool) bool { return false }
+func uncached(vfs.File, int64) bool { return false }

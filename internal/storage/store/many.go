@@ -1,0 +1,149 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/storepb"
+)
+
+const (
+	kindGetMany = transport.KindStore + 5
+	maxGets     = 1024
+)
+
+// Range is a part of a shard, of at most SmallBytes, and where it goes.
+type Range struct {
+	Name   block.ShardName
+	Offset int
+	Into   []byte
+}
+
+// GetMany fills what it can of many small ranges, in few calls, each of which gets that much patience. It checks
+// nothing, and does not say what failed: it is for a caller that knows the hashes, and has Get to fall back on.
+// Ranges that follow each other in one shard are fetched as one.
+func (c *Client) GetMany(ctx context.Context, from transport.Peer, ranges []Range, patience time.Duration) {
+	for len(ranges) > 0 {
+		request, getOf := planGets(ranges)
+		asking, cancel := context.WithTimeout(ctx, patience)
+		response, err := c.net.Call(asking, from, transport.Calls, kindGetMany, request)
+		cancel()
+		var answer storepb.ManyPieces
+		if err != nil || answer.UnmarshalVTUnsafe(response) != nil || answer.Format != wireFormat || len(answer.Pieces) != len(request.Gets) {
+			return
+		}
+		for i, g := range getOf {
+			data := answer.Pieces[g].Data
+			copy(ranges[i].Into, data[min(len(data), ranges[i].Offset-int(request.Gets[g].Offset)):])
+		}
+		recycle.Put(response)
+		ranges = ranges[len(getOf):]
+	}
+}
+
+// planGets fits the first ranges into one call, and says which of its Gets holds each.
+func planGets(ranges []Range) (request *storepb.GetMany, getOf []int) {
+	request = &storepb.GetMany{Format: wireFormat}
+	bytes, end := 0, 0
+	for i, r := range ranges {
+		joins := i > 0 && r.Name == ranges[i-1].Name && r.Offset >= end && r.Offset-end < pieceBytes
+		if !joins {
+			end = r.Offset
+		}
+		more := r.Offset + len(r.Into) - end
+		if bytes += more; i > 0 && (bytes > SmallBytes || len(request.Gets) == maxGets) {
+			break
+		}
+		if !joins {
+			request.Gets = append(request.Gets, &storepb.Get{Name: encodeName(r.Name), Offset: uint32(r.Offset)})
+		}
+		request.Gets[len(request.Gets)-1].Length += uint32(more)
+		getOf, end = append(getOf, len(request.Gets)-1), end+more
+	}
+	return request, getOf
+}
+
+func (s *Store) serveGetMany(_ transport.Peer, request []byte, reply transport.Reply) {
+	s.queueRead(reply, func() {
+		var asked storepb.GetMany
+		err, bytes := asked.UnmarshalVT(request), 0
+		for _, get := range asked.Gets {
+			bytes += int(get.Length)
+		}
+		if err != nil || asked.Format != wireFormat || len(asked.Gets) > maxGets || bytes > SmallBytes {
+			reply(nil, errs.New(errs.Invalid, "the store got a malformed list of ranges, or one of an unknown format"))
+			return
+		}
+		if err := s.enter(); err != nil {
+			reply(nil, err)
+			return
+		}
+		defer s.leave()
+		buffer := recycle.Get(bytes)
+		defer recycle.Put(buffer) // reply has encoded it by then
+		reply(s.getMany(asked.Gets, buffer), nil)
+	})
+}
+
+// getMany shares one view of the index, and keeps a segment open from one range to the next. Shards that are asked for
+// together were mostly written together.
+func (s *Store) getMany(gets []*storepb.Get, buffer []byte) *storepb.ManyPieces {
+	f := s.index.finder()
+	defer f.close()
+	segments := openSegments{disk: s.disk}
+	defer segments.close()
+	answer := &storepb.ManyPieces{Format: wireFormat, Pieces: make([]*storepb.Pieces, len(gets))}
+	for i, get := range gets {
+		answer.Pieces[i] = &storepb.Pieces{}
+		name, _ := block.ParseShardName(get.Name)
+		p, found, err := f.find(name)
+		if err != nil || !found || int(get.Offset)+int(get.Length) > p.size {
+			continue
+		}
+		if sh, err := segments.open(name, p); err == nil && sh.readData(buffer[:get.Length], int(get.Offset)) == nil {
+			answer.Pieces[i].Data, buffer = buffer[:get.Length], buffer[get.Length:]
+		}
+	}
+	return answer
+}
+
+// openSegments opens shards one after another, and has one file open at a time. A record that has moved meanwhile may read
+// as other bytes, so it is for callers that check them, and then look again.
+type openSegments struct {
+	disk *disk
+	file vfs.File
+	id   segmentID // 0 for a large shard's own file
+}
+
+// open returns a shard that is good until the next call, and is not to be closed.
+func (o *openSegments) open(name block.ShardName, p place) (sh shard, err error) {
+	path := ""
+	switch {
+	case p.kind == kindFile:
+		path, p.at = o.disk.largePath(name), position{}
+	case o.file == nil || o.id != p.at.segment:
+		path = o.disk.segmentPath(p.at.segment)
+	}
+	if path != "" {
+		o.close()
+		file, err := o.disk.fs.Open(path)
+		if err != nil {
+			return shard{}, o.disk.suspect(err)
+		}
+		o.file, o.id = file, p.at.segment
+	}
+	return shard{o.file, name, int64(p.at.offset), p.size, o.disk, nil}, nil
+}
+
+func (o *openSegments) close() {
+	if o.file != nil {
+		_ = o.file.Close() // it was only read
+		o.file = nil
+	}
+}

@@ -1,0 +1,253 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+)
+
+// replay adds to the index what the log holds past its checkpoint, and returns the newest segment.
+func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
+	ids, err := openAccounts(d, x)
+	if err != nil {
+		return 0, err
+	}
+	end := x.checkpoint
+	var data []byte
+	for _, id := range ids {
+		if id < x.checkpoint.segment {
+			continue
+		}
+		from := position{segment: id}
+		if id == x.checkpoint.segment {
+			from = x.checkpoint
+		}
+		if data, err = d.readSegment(from, data); err != nil {
+			return 0, err
+		}
+		entries, clean, err := scan(data, from)
+		if err != nil {
+			return 0, err
+		}
+		if !clean {
+			d.log.Warn("a segment has torn or damaged records", "path", d.segmentPath(id))
+			d.faults.noteLoss()
+		}
+		// A process that was killed leaves records that can be read and are not synced, and the originals of
+		// those that are copies must not be removed on their strength.
+		if err := d.syncSegment(id); err != nil {
+			return 0, err
+		}
+		for _, e := range entries {
+			found(e.name)
+		}
+		apply := func(e *edit, next entry) error { return d.applyReplayed(e, next, data[next.at.offset-from.offset:]) }
+		end = position{id, from.offset + uint32(len(data))}
+		// Once the disk has failed the index cannot flush, and adding more would end in a wait for ever.
+		if err := errors.Join(x.add(entries, end, apply), d.failure()); err != nil {
+			return 0, err
+		}
+	}
+	return end.segment, adoptLarge(d, x, end)
+}
+
+// openAccounts gives each segment its account, and returns those that have files, oldest first.
+func openAccounts(d *disk, x *index) ([]segmentID, error) {
+	err := x.scan(liveKeys, nil, func(key, row []byte) (bool, error) {
+		if len(row) != liveRowBytes || row[0] != rowFormat {
+			return false, fmt.Errorf("a row has an unknown format: %x", row)
+		}
+		d.accounts.change(segmentID(binary.BigEndian.Uint64(key[len(liveKeys):])), func(a *account) {
+			a.liveBytes, a.missing = int64(binary.LittleEndian.Uint64(row[1:])), true
+		})
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	ids, err := d.listSegments()
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		info, err := d.fs.Stat(d.segmentPath(id))
+		if err != nil {
+			return nil, err
+		}
+		d.accounts.change(id, func(a *account) { a.fileBytes, a.missing = info.Size(), false })
+	}
+	return ids, nil
+}
+
+func (d *disk) syncSegment(id segmentID) error {
+	file, err := d.fs.Open(d.segmentPath(id))
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.sync(file.SyncData), file.Close())
+}
+
+// applyReplayed points a row to a record that replay has found, unless it is a copy and the original is as good.
+// The original is known to be synced, while the copy may be torn, or be the write at which the disk failed.
+func (d *disk) applyReplayed(e *edit, next entry, record []byte) error {
+	before, found, err := e.find(next.name)
+	if err != nil {
+		return err
+	}
+	if found && before.kind == kindBytes && next.kind == kindBytes && !d.accounts.account(before.at.segment).missing {
+		if next.unsound || d.holdsSame(before, record[headerBytes:next.recordBytes()]) {
+			return nil
+		}
+	}
+	if next.unsound {
+		d.faults.note(next.name)
+	}
+	after := next.place()
+	after.trashed = before.trashed
+	e.replace(next.name, before, after)
+	return nil
+}
+
+// holdsSame reports whether the record at p can be read, and has that body.
+func (d *disk) holdsSame(p place, body []byte) bool {
+	file, err := d.fs.Open(d.segmentPath(p.at.segment))
+	if err != nil {
+		return false
+	}
+	sh := shard{file: file, offset: int64(p.at.offset), disk: d}
+	defer sh.close()
+	held := make([]byte, p.recordBytes()-headerBytes)
+	return sh.read(held, headerBytes) == nil && bytes.Equal(held, body)
+}
+
+// adoptLarge puts back into the index the large shards whose records the log has lost, which it may do without a trace.
+// It takes the damaged ones too, since a file with no row is never scrubbed, reported or erased.
+func adoptLarge(d *disk, x *index, end position) error {
+	files, err := d.fs.List(d.path(largeDir))
+	if err != nil {
+		return err
+	}
+	f := x.finder()
+	defer f.close()
+	slices.Sort(files) // nearly the order of the index
+	var adopted []entry
+	for _, file := range files {
+		name, ok := nameOfLarge(file)
+		if !ok {
+			continue
+		}
+		if _, found, err := f.find(name); err != nil {
+			return err
+		} else if found {
+			continue
+		}
+		if size, err := d.sizeOfLarge(name); err == nil {
+			adopted = append(adopted, entry{header: header{kindFile, size, name}})
+		} else {
+			d.faults.note(name) // A guess in its row would outlast an error that passes. The next start tries again.
+		}
+	}
+	if len(adopted) == 0 {
+		return nil
+	}
+	if err := x.add(adopted, end, applyWritten); err != nil {
+		return err
+	}
+	_, err = x.db.AsyncFlush() // the damage that led here may be tidied away before the next start
+	return err
+}
+
+// nameOfLarge is the inverse of ShardName.String. fmt.Sscanf would take over half of a full store's start.
+func nameOfLarge(file string) (name block.ShardName, ok bool) {
+	for _, number := range [...]*uint64{&name.Namespace, &name.Lease, &name.Writer, &name.Serial} {
+		var digits string
+		var err error
+		digits, file, _ = strings.Cut(file, "-")
+		if *number, err = strconv.ParseUint(digits, 16, 64); err != nil {
+			return name, false
+		}
+	}
+	return name, file == ""
+}
+
+// sizeOfLarge goes by the file's header, or else by its length. A wrong size fails the shard's sums, and so has it repaired.
+func (d *disk) sizeOfLarge(name block.ShardName) (int, error) {
+	if sh, err := d.openLarge(name, unknownSize); err == nil {
+		defer sh.close()
+		return sh.size, nil
+	}
+	info, err := d.fs.Stat(d.largePath(name))
+	if err != nil {
+		return 0, err
+	}
+	body := int(max(0, min(info.Size(), 2*block.MaxBytes)-headerBytes))
+	pieces := (body + pieceBytes + sumBytes - 1) / (pieceBytes + sumBytes)
+	return max(0, body-pieces*sumBytes), nil
+}
+
+// readSegment reads from a position to the end of its segment, into buffer if that is large enough.
+func (d *disk) readSegment(from position, buffer []byte) (data []byte, err error) {
+	file, err := d.fs.Open(d.segmentPath(from.segment))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	length := int(max(0, min(info.Size(), maxSegmentBytes)-int64(from.offset)))
+	data = slices.Grow(buffer[:0], length)[:length]
+	_, err = io.ReadFull(io.NewSectionReader(file, int64(from.offset), int64(length)), data)
+	return data, err
+}
+
+// scan finds the records in data, which lies at `from`, and reports whether it is sound records and then their end.
+//
+// Whatever follows the last sound record is taken for a torn write, and dropped. Before it, a record with
+// damaged bytes is kept, since its other pieces can still be read, and one with a damaged header is passed by.
+func scan(data []byte, from position) (entries []entry, clean bool, err error) {
+	kept, cleanRecords, cleanBytes := 0, 0, 0
+	for offset := 0; offset < len(data); {
+		skip := bytes.Index(data[offset:], []byte(recordMagic))
+		if skip < 0 {
+			break
+		}
+		offset += skip
+		at := position{from.segment, from.offset + uint32(offset)}
+		if !hasHeader(data[offset:], at) {
+			offset++
+			continue
+		}
+		h, understood := parseHeader(data[offset:])
+		if !understood {
+			return nil, false, fmt.Errorf("segment %x has a record of an unknown format at %d", at.segment, at.offset)
+		}
+		whole := soundRecord(h, data[offset:])
+		entries = append(entries, entry{header: h, at: at, unsound: !whole})
+		if whole {
+			kept = len(entries)
+			if offset == cleanBytes {
+				cleanRecords, cleanBytes = cleanRecords+1, cleanBytes+h.recordBytes()
+			}
+		}
+		offset += h.recordBytes()
+	}
+	end := data[cleanBytes:min(len(data), cleanBytes+endBytes)]
+	return entries[:kept], cleanRecords == len(entries) && bytes.Count(end, []byte{0}) == len(end), nil
+}
+
+func soundRecord(h header, record []byte) bool {
+	return len(record) >= h.recordBytes() && soundBody(h, record[headerBytes:h.recordBytes()])
+}
+
+func soundBody(h header, body []byte) bool {
+	return h.kind == kindFile || sound(h.name, body[:sumsBytes(h.size)], body[sumsBytes(h.size):])
+}

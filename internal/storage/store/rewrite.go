@@ -1,0 +1,218 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+)
+
+// Copies go to the appender a few at a time, so that a put never has many ahead of it.
+const (
+	copyBatchBytes   = 256 << 10
+	copyBatchRecords = namesPerEdit
+	// Each batch waits for a sync. Where those are so slow that the tidier falls behind, batches are this many times as large.
+	behindFactor = 4
+	behindAfter  = time.Second
+)
+
+// removeDead removes the segments that no row points to. No row can come to, since they are closed. Nor does it
+// matter that the index may forget why they are dead: every copy is synced in the log, where a start finds it,
+// and what was purged is dropped again by dropMissing. So this writes nothing, and works on a full disk.
+func (t *tidier) removeDead(recycle bool) error {
+	var failure error
+	for _, a := range t.disk.accounts.all() {
+		if a.open || a.liveBytes != 0 {
+			continue
+		}
+		if err := t.disk.failure(); err != nil {
+			return err
+		}
+		t.disk.readers.closeIdle()
+		recycled := false
+		if recycle && !a.missing {
+			t.appender.inTurn(func(tail *tail) { recycled = tail.recycle(a) })
+		}
+		if recycled {
+			t.disk.accounts.forget(a.id)
+			continue
+		}
+		if err := t.disk.fs.Remove(t.disk.segmentPath(a.id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failure = err
+			continue
+		}
+		t.disk.accounts.forget(a.id)
+	}
+	return failure
+}
+
+// rewrite copies a segment's live records to the end of the log, which leaves it dead.
+func (t *tidier) rewrite(ctx context.Context, id segmentID) error {
+	t.appender.inTurn(func(tail *tail) { tail.leave(id) })
+	file, err := t.disk.fs.Open(t.disk.segmentPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		t.disk.faults.noteLoss()
+		t.disk.accounts.change(id, func(a *account) { a.missing, a.fileBytes = true, 0 })
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	entries, err := t.liveRecords(file, id)
+	if err != nil {
+		return err
+	}
+	if err := t.copyAll(ctx, file, entries); err != nil || t.disk.accounts.liveBytes(id) == 0 {
+		return err
+	}
+	// A damaged header has hidden some records. Their rows still lead to whatever is left of them.
+	entries = entries[:0]
+	err = t.index.walk(block.ShardName{}, func(name block.ShardName, p place) bool {
+		if p.at.segment == id {
+			entries = append(entries, entry{header: header{p.kind, p.size, name}, at: p.at})
+		}
+		return ctx.Err() == nil
+	})
+	if err = cmp.Or(err, ctx.Err(), t.copyAll(ctx, file, entries)); err != nil {
+		return err
+	}
+	t.index.editing.Lock() // so that a purge that has been applied has also been counted
+	defer t.index.editing.Unlock()
+	if left := t.disk.accounts.liveBytes(id); left != 0 {
+		return fmt.Errorf("segment %x counts %d live bytes that no row accounts for", id, left)
+	}
+	return nil
+}
+
+// liveRecords reads only the headers, and returns those that rows point to, in order of name.
+func (t *tidier) liveRecords(file vfs.File, id segmentID) (live []entry, err error) {
+	var slice background.Slice
+	var all []entry
+	b := make([]byte, headerBytes)
+	for at := (position{segment: id}); at.offset < maxSegmentBytes; slice.GiveWay() {
+		n, err := file.ReadAt(b, int64(at.offset))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		h, understood := parseHeader(b)
+		if !hasHeader(b[:n], at) || !understood {
+			break
+		}
+		all = append(all, entry{header: h, at: at})
+		at.offset += uint32(h.recordBytes())
+	}
+	slices.SortFunc(all, func(a, b entry) int { return a.name.Compare(b.name) })
+	f := t.index.finder()
+	defer f.close()
+	for _, e := range all {
+		slice.GiveWay()
+		p, _, err := f.find(e.name)
+		if err != nil {
+			return nil, err
+		}
+		if p.at == e.at {
+			live = append(live, e)
+		}
+	}
+	return live, nil
+}
+
+// copyAll has the appender copy records. The copy of one that has been purged meanwhile gets no row.
+func (t *tidier) copyAll(ctx context.Context, file vfs.File, entries []entry) error {
+	done, buffer := make(chan error, behindFactor*copyBatchRecords), make([]byte, 0, copyBatchBytes)
+	for len(entries) > 0 {
+		factor := 1
+		if since := t.behindSince.Load(); since != nil && time.Since(*since) > behindAfter {
+			factor = behindFactor
+		}
+		err := cmp.Or(ctx.Err(), t.index.admit(freeingBacklogBytes))
+		var copies []*pending
+		for buffer = buffer[:0]; err == nil && len(entries) > 0 && len(buffer) < factor*copyBatchBytes && len(copies) < factor*copyBatchRecords; entries = entries[1:] {
+			e, start := entries[0], len(buffer)
+			buffer = append(buffer, make([]byte, e.recordBytes())...)
+			copies = append(copies, &pending{header: e.header, data: buffer[start+headerBytes:], from: e.at, done: func(err error) { done <- err }})
+			err = t.readBody(file, e, buffer[start+headerBytes:])
+		}
+		if err != nil {
+			return err
+		}
+		t.appender.add(copies...)
+		for range copies {
+			err = cmp.Or(<-done, err)
+		}
+		if err != nil {
+			return err
+		}
+		t.rewrittenBytes.Add(int64(len(buffer)))
+	}
+	return nil
+}
+
+// readBody reads a record's sums and bytes as they are, so that damage stays as plain to a reader as it was.
+// The zeros in body stand for what has been cut off the file.
+func (t *tidier) readBody(file vfs.File, e entry, body []byte) error {
+	if len(body) == 0 {
+		return nil
+	}
+	if _, err := file.ReadAt(body, int64(e.at.offset)+headerBytes); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if soundBody(e.header, body) {
+		return nil
+	}
+	p, found, err := t.index.find(e.name)
+	if found && p.trashed == 0 {
+		t.disk.faults.note(e.name)
+	}
+	return err
+}
+
+// dropMissing removes the rows that point to segments without a file, in one walk of the index.
+func (t *tidier) dropMissing(ctx context.Context) error {
+	missing := map[segmentID]bool{}
+	for _, a := range t.disk.accounts.all() {
+		if a.missing && a.liveBytes != 0 {
+			missing[a.id] = true
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	t.disk.log.Info("dropping the rows of segments that are gone", "dir", t.disk.dir, "segments", len(missing))
+	var names []block.ShardName
+	var failure error
+	drop := func() {
+		failure = t.index.update(names, freeingBacklogBytes, func(_ block.ShardName, p place) place {
+			switch {
+			case !missing[p.at.segment]:
+			case p.kind == kindFile:
+				p.at = position{} // whether it has a file is for a listing to find out
+			default:
+				p = place{}
+			}
+			return p
+		})
+		names = names[:0]
+	}
+	err := t.index.walk(block.ShardName{}, func(name block.ShardName, p place) bool {
+		if missing[p.at.segment] {
+			if names = append(names, name); len(names) == namesPerEdit {
+				drop()
+			}
+		}
+		return failure == nil && ctx.Err() == nil
+	})
+	if err = cmp.Or(err, failure); err == nil {
+		drop()
+	}
+	return cmp.Or(err, failure)
+}

@@ -1,0 +1,220 @@
+package collect
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/storage/leases"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/upkeeppb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// A gathered pack stays small, since all its live blocks must be read to free any of its dead ones.
+	maxGatheredBytes = batchBytes
+	// A move keeps this many workers busy.
+	partsAtOnce = 4
+	// One move takes at most this part of the namespace's room for staging, and this many blocks.
+	stagingShare   = 4
+	maxMovedBlocks = 1000
+)
+
+// mover is a leader's side of rule 6: it has stores copy blocks into new packs under its lease, and swaps them in.
+// It touches none of their bytes, and does not know why they move.
+type mover struct {
+	batcher    batcher
+	leases     *leases.Keeper
+	movedBytes atomic.Uint64
+}
+
+func newMover(c Config) *mover {
+	return &mover{batcher: batcher{net: c.Net, maps: c.Maps}, leases: leases.NewUpkeepKeeper(c.Meta, c.LeaseLife, c.Log)}
+}
+
+// load is the blocks that are bound for one new pack.
+type load struct {
+	scheme *block.Scheme
+	places []*blockpb.Place
+	bytes  int
+
+	// Once it has been written, `places` has the blocks that are in `pack`, and `unread` the others.
+	pack    *blockpb.Pack
+	unread  []*blockpb.Place
+	swapped bool
+}
+
+// move takes blocks, each pack's together and in order, to new packs of the schemes that they have. It returns the
+// last ones if it left them for another time, and those that could not be read, which do not stop the others.
+func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blockpb.Place) (left, unread []*blockpb.Place, err error) {
+	lease, err := m.leases.Acquire(ctx, ns)
+	if err != nil {
+		return places, nil, err
+	}
+	defer lease.Release()
+	taken := atMost(places[:min(len(places), maxMovedBlocks)], lease.Settings.GetMaxStagedBytes()/stagingShare)
+	loads := gather(taken, lease.Settings, func(i int) *block.Scheme { return taken[i].Pack.GetScheme() })
+	err = m.carry(ctx, ns, loads)
+	for _, l := range loads {
+		unread = append(unread, l.unread...)
+	}
+	return places[len(taken):], unread, err
+}
+
+// carry swaps in those loads that could be written, even if others failed.
+func (m *mover) carry(ctx context.Context, ns *clusterpb.Namespace, loads []*load) error {
+	lease, err := m.leases.Acquire(ctx, ns)
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
+	bytes := 0
+	for _, l := range loads {
+		bytes += l.bytes
+	}
+	if err := lease.Take(ctx, uint64(bytes)); err != nil {
+		return err
+	}
+	var work errgroup.Group
+	work.SetLimit(partsAtOnce)
+	for rest := loads; len(rest) > 0; {
+		part := firstPart(rest)
+		work.Go(func() error {
+			writeErr := m.write(ctx, ns.Id, lease, part)
+			if err := m.swap(ctx, ns, part); err != nil {
+				lease.Retire()
+				return err
+			}
+			return writeErr
+		})
+		rest = rest[len(part):]
+	}
+	return work.Wait()
+}
+
+// firstPart returns the loads that are written together, and swapped in by one entry.
+func firstPart(loads []*load) []*load {
+	bytes, blocks := 0, 0
+	for i, l := range loads {
+		if i > 0 && (bytes+l.bytes > batchBytes || namespace.FillsSwap(blocks+len(l.places)-1, uint64(bytes))) {
+			return loads[:i]
+		}
+		bytes, blocks = bytes+l.bytes, blocks+len(l.places)
+	}
+	return loads
+}
+
+func (m *mover) write(ctx context.Context, namespace uint64, lease *leases.Lease, part []*load) error {
+	asked := make([]*upkeeppb.Move_Load, len(part))
+	for i, l := range part {
+		asked[i] = &upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places}
+	}
+	moved, err := m.batcher.write(ctx, asked)
+	for i, outcome := range moved {
+		if part[i].settle(asked[i].Id, outcome); outcome.Error != nil {
+			err = outcome.Error
+		}
+	}
+	return err
+}
+
+// settle takes a store's word of what became of the load.
+func (l *load) settle(id *blockpb.PackId, moved *upkeeppb.Moved_Load) {
+	pack, places := &blockpb.Pack{Id: id, Scheme: l.scheme, Shards: moved.Shards, PassedOver: moved.PassedOver}, l.places
+	l.places = nil
+	for i, place := range places {
+		if _, unread := slices.BinarySearch(moved.Unread, uint32(i)); unread {
+			l.unread = append(l.unread, place)
+		} else {
+			l.places, pack.Blocks, pack.Size = append(l.places, place), append(pack.Blocks, place.Block), pack.Size+place.Block.Size
+		}
+	}
+	if len(pack.Shards) > 0 {
+		l.pack = pack
+	}
+}
+
+// swap proposes the packs that were written. If the gate refuses, they are garbage like any failed write's.
+func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load) error {
+	swap, written := &pb.Swap{}, slices.DeleteFunc(slices.Clone(loads), func(l *load) bool { return l.pack == nil })
+	for _, l := range written {
+		swap.Packs = append(swap.Packs, l.pack)
+		for _, place := range l.places {
+			swap.From = append(swap.From, place.Pack.Id)
+		}
+	}
+	if len(written) == 0 {
+		return nil
+	}
+	// Doubt does no harm: a later survey shows where the blocks are.
+	result, err := m.leases.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Swap{Swap: swap}}, new(meta.Doubt))
+	if err != nil {
+		return err
+	}
+	if result.Error != nil {
+		return result.Error
+	}
+	for _, l := range written {
+		l.swapped = true
+		m.movedBytes.Add(uint64(l.pack.Size))
+	}
+	return nil
+}
+
+// packKey is a blockpb.PackId that can be compared.
+type packKey struct{ lease, writer, number uint64 }
+
+func keyOf(place *blockpb.Place) packKey {
+	id := place.Pack.GetId()
+	return packKey{id.GetLease(), id.GetWriter(), id.GetNumber()}
+}
+
+func bytesOf(places []*blockpb.Place) (bytes uint64) {
+	for _, place := range places {
+		bytes += uint64(place.Block.GetSize())
+	}
+	return bytes
+}
+
+// atMost returns the first blocks that fit, and at least one.
+func atMost(places []*blockpb.Place, bytes uint64) []*blockpb.Place {
+	sum := uint64(0)
+	for i, place := range places {
+		if sum += uint64(place.Block.GetSize()); sum > bytes && i > 0 {
+			return places[:i]
+		}
+	}
+	return places
+}
+
+// packBytes is the size that small blocks are gathered up to.
+func packBytes(settings *varvepb.Settings) int {
+	return min(maxGatheredBytes, int(cmp.Or(settings.GetBlockSize(), block.MaxBytes)))
+}
+
+// gather lets small blocks of one scheme share packs, in the order that they come in. A large block stays alone.
+func gather(places []*blockpb.Place, settings *varvepb.Settings, schemeOf func(i int) *block.Scheme) (loads []*load) {
+	filling := map[[2]uint32]*load{}
+	for i, place := range places {
+		scheme, size := schemeOf(i), int(place.Block.GetSize())
+		key, large := [2]uint32{scheme.GetData(), scheme.GetParity()}, block.IsLarge(settings, size)
+		l := filling[key]
+		if l == nil || large || l.bytes+size > packBytes(settings) || namespace.FillsSwap(len(l.places), uint64(l.bytes)) {
+			l = &load{scheme: scheme}
+			if loads = append(loads, l); !large {
+				filling[key] = l
+			}
+		}
+		l.places, l.bytes = append(l.places, place), l.bytes+size
+	}
+	return loads
+}

@@ -1,0 +1,211 @@
+package collect
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/upkeeppb"
+)
+
+const (
+	// Nobody waits for garbage, so it gathers for a part of a lease's life.
+	gathersPerLife = 10
+	longestGather  = time.Second
+	// What does not fit is left to the stores' questions.
+	maxEarlyShards = 1 << 18
+)
+
+func gatherTime(leaseLife time.Duration) time.Duration {
+	return min(leaseLife/gathersPerLife, longestGather)
+}
+
+// pusher is a replica's side of collection. It takes what the log has let go, proves it garbage from the rows just as
+// if a store had asked (rule 5), and tells the stores. Two replicas of each group do so, which gives a store both the
+// words that it needs.
+type pusher struct {
+	Config
+	outbox *outbox
+	due    backlog
+
+	// early has, by lease, the shards that wait for it to end.
+	early       map[block.ShardName]*earlyShards
+	earlyShards int
+	slice       background.Slice
+}
+
+type earlyShards struct {
+	shards []heldShard
+	since  time.Time
+}
+
+type heldShard struct {
+	name block.ShardName
+	on   transport.Peer
+}
+
+func newPusher(c Config) *pusher {
+	return &pusher{Config: c, outbox: newOutbox(c), early: map[block.ShardName]*earlyShards{}}
+}
+
+func (p *pusher) run(ctx context.Context) {
+	for pause(ctx, gatherTime(p.LeaseLife)) {
+		p.due.begin()
+		for group, garbage := range p.Server.TakeGarbage() {
+			p.slice.GiveWay()
+			p.push(group, garbage)
+		}
+		p.due.clear()
+		p.forgetEarly()
+		p.outbox.send(ctx)
+	}
+}
+
+// speakers returns the two nodes that tell of a group's garbage. A leader has better things to do. While there is
+// none the replicas may not agree on that, so they all do.
+func (p *pusher) speakers(group uint64) (nodes []uint32) {
+	status, _ := p.Server.Host().Status(group)
+	replicas := slices.Clone(p.Maps.Map().NamespaceByID(group).GetReplicas())
+	busy := func(id uint64) int {
+		switch replica := consensus.ReplicaID(id); {
+		case p.Maps.Map().Node(replica.Peer().Node).GetDown():
+			return 2
+		case replica == status.Leader:
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(replicas, func(a, b uint64) int { return cmp.Compare(busy(a), busy(b)) })
+	if status.Leader != 0 {
+		replicas = replicas[:min(2, len(replicas))]
+	}
+	for _, id := range replicas {
+		nodes = append(nodes, consensus.ReplicaID(id).Peer().Node)
+	}
+	return nodes
+}
+
+func (p *pusher) push(group uint64, garbage namespace.Garbage) {
+	speakers, self := p.speakers(group), p.Net.Self().Node
+	if !slices.Contains(speakers, self) {
+		return
+	}
+	p.keepEarly(shardsOf(group, garbage.Early))
+	rows, err := p.Server.Host().View(group)
+	if err != nil {
+		return
+	}
+	defer rows.Close()
+	erased := map[uint64][]heldShard{}
+	for _, shard := range p.order(rows, shardsOf(group, garbage.Packs)) {
+		if slices.Contains(garbage.Ended, shard.name.Lease) {
+			erased[shard.name.Lease] = append(erased[shard.name.Lease], shard)
+		}
+	}
+	for _, id := range garbage.Ended {
+		lease := block.ShardName{Namespace: group, Lease: id}
+		early := p.order(rows, p.takeEarly(lease))
+		if speakers[id%uint64(len(speakers))] == self {
+			p.tally(rows, lease, append(early, erased[id]...))
+		}
+	}
+}
+
+func shardsOf(group uint64, packs []*blockpb.Pack) (shards []heldShard) {
+	for _, pack := range packs {
+		for _, shard := range pack.GetShards() {
+			shards = append(shards, heldShard{block.NameOf(group, pack, shard), holderOf(shard)})
+		}
+	}
+	return shards
+}
+
+func holderOf(shard *blockpb.Shard) transport.Peer {
+	return transport.Peer{Node: shard.GetNode(), Incarnation: shard.GetIncarnation()}
+}
+
+// order has those shards erased that the rows prove to be garbage, and returns them.
+func (p *pusher) order(rows *tables.Reader, shards []heldShard) (erased []heldShard) {
+	for some := range slices.Chunk(shards, namesPerQuestion) {
+		p.slice.GiveWay()
+		judge := &pb.Judge{Names: make([]byte, 0, len(some)*block.ShardNameBytes)}
+		for _, shard := range some {
+			judge.Names = shard.name.Append(judge.Names)
+		}
+		verdicts := namespace.Answer(rows, &pb.Query{Op: &pb.Query_Judge{Judge: judge}}, 0).Verdicts
+		if rows.Err() != nil {
+			break
+		}
+		for i, verdict := range verdicts {
+			if verdict == verdictErase {
+				erased = append(erased, some[i])
+			}
+		}
+	}
+	p.outbox.addShards(erased)
+	return erased
+}
+
+// tally tells each store how many shards of an ended lease are accounted for.
+func (p *pusher) tally(rows *tables.Reader, lease block.ShardName, erased []heldShard) {
+	counts := map[transport.Peer]uint32{}
+	for _, shard := range erased {
+		counts[shard.on]++
+	}
+	for pack := range namespace.PacksUnder(rows, lease.Lease) {
+		p.slice.GiveWay()
+		for _, shard := range pack.GetShards() {
+			if shard.Replacement == nil {
+				counts[holderOf(shard)]++
+			}
+		}
+	}
+	for store, count := range counts {
+		p.outbox.addTally(store, &upkeeppb.Tally{Namespace: lease.Namespace, Lease: lease.Lease, Shards: count})
+	}
+}
+
+func (p *pusher) keepEarly(shards []heldShard) {
+	for _, shard := range shards[:min(len(shards), maxEarlyShards-p.earlyShards)] {
+		waiting := p.early[leaseOf(shard.name)]
+		if waiting == nil {
+			waiting = &earlyShards{since: time.Now()}
+			p.early[leaseOf(shard.name)] = waiting
+		}
+		waiting.shards = append(waiting.shards, shard)
+		p.earlyShards++
+	}
+}
+
+// takeEarly returns each shard once, though a command that is sent again lets it go again.
+func (p *pusher) takeEarly(lease block.ShardName) []heldShard {
+	waiting := p.early[lease]
+	if waiting == nil {
+		return nil
+	}
+	delete(p.early, lease)
+	p.earlyShards -= len(waiting.shards)
+	slices.SortFunc(waiting.shards, func(a, b heldShard) int { return a.name.Compare(b.name) })
+	return slices.Compact(waiting.shards)
+}
+
+// forgetEarly drops the shards of leases whose ending this replica did not see, or that had ended already.
+func (p *pusher) forgetEarly() {
+	maps.DeleteFunc(p.early, func(_ block.ShardName, waiting *earlyShards) bool {
+		old := time.Since(waiting.since) > 3*p.LeaseLife
+		if old {
+			p.earlyShards -= len(waiting.shards)
+		}
+		return old
+	})
+}

@@ -1,0 +1,75 @@
+package collect
+
+import (
+	"context"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const raisingBytes = 32 << 20
+
+// raising is how far a leader has got in a pass over the packs of a namespace whose protection was raised. A new leader
+// starts again, and soon steps over those that are done.
+type raising struct {
+	next *pb.PackOffset // nil between passes
+	// index is the namespace's RaisedIndex at the start of the pass.
+	index uint64
+	// unread counts the blocks that the pass had to leave as they were.
+	unread int
+}
+
+func planRaising(p namespace.Progress, _ *state) *pb.Survey {
+	if !p.Raising {
+		return nil
+	}
+	return &pb.Survey{MostBytes: raisingBytes}
+}
+
+// raise moves one survey's blocks to stronger packs, and tells the log once a pass has left none behind.
+func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) (outcome, error) {
+	pass := &t.state.raising
+	if t.plan.Weak = pass.next; pass.next == nil {
+		t.plan.Weak = &pb.PackOffset{}
+	}
+	answer, _, err := r.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Survey{Survey: t.plan}})
+	if err != nil {
+		return outcome{}, err
+	}
+	if pass.next == nil {
+		*pass = raising{index: answer.Weak.GetRaisedIndex()}
+	}
+	unread, err := r.moveWeak(ctx, ns, answer)
+	if err != nil {
+		return outcome{}, err
+	}
+	if pass.next, pass.unread = answer.Weak.GetNext(), pass.unread+unread; pass.next != nil {
+		return outcome{more: true}, nil
+	}
+	if pass.unread > 0 {
+		return outcome{}, errs.New(errs.Unavailable, "%d blocks of namespace %s cannot be read", pass.unread, ns.Name)
+	}
+	// Doubt does no harm: at worst there is another pass.
+	_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: pass.index}}}, new(meta.Doubt))
+	return outcome{}, err
+}
+
+func (r *rewriter) moveWeak(ctx context.Context, ns *clusterpb.Namespace, answer *pb.Answer) (unread int, err error) {
+	schemes := answer.Weak.GetSchemes()
+	if len(schemes) == 0 {
+		return 0, nil
+	}
+	loads := gather(answer.Places, answer.Weak.Settings, func(i int) *block.Scheme { return schemes[i] })
+	if err := r.checkRoom(loads[0]); err != nil {
+		return 0, err
+	}
+	err = r.mover.carry(ctx, ns, loads)
+	for _, l := range loads {
+		unread += len(l.unread)
+	}
+	return unread, err
+}

@@ -1,0 +1,192 @@
+package collect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	verdictWait  = pb.Verdict_VERDICT_WAIT
+	verdictKeep  = pb.Verdict_VERDICT_KEEP
+	verdictErase = pb.Verdict_VERDICT_ERASE
+
+	verdictPatience = 2 * time.Second
+	// A node that lets a question time out is not asked for this long, so that it costs one wait and not one a namespace.
+	shunFor = 5 * time.Second
+	// hintLife is how long a replica is taken to follow, or to lag.
+	hintLife = time.Minute
+	maxHints = 1 << 16
+)
+
+// judges gets rule 5's verdicts from replicas. What it remembers only chooses whom it asks.
+type judges struct {
+	Config
+
+	mu      sync.Mutex
+	shunned map[uint32]time.Time // by node, until when
+	hints   map[replicaOn]hint
+}
+
+// replicaOn is a node's replica of a namespace.
+type replicaOn struct {
+	namespace uint64
+	node      uint32
+}
+
+// standing orders replicas: a leader has better things to do, and one that lags has little to say.
+type standing int
+
+const (
+	following standing = iota
+	perhapsLeading
+	lagging
+)
+
+type hint struct {
+	standing standing
+	until    time.Time
+}
+
+func newJudges(c Config) *judges {
+	return &judges{Config: c, shunned: map[uint32]time.Time{}, hints: map[replicaOn]hint{}}
+}
+
+// firstWord returns one replica's verdicts on some of a namespace's shards, or nil if none answers.
+func (j *judges) firstWord(ctx context.Context, names []block.ShardName) []pb.Verdict {
+	ns := j.Maps.Map().NamespaceByID(names[0].Namespace)
+	if ns.GetTombstone() != nil {
+		return slices.Repeat([]pb.Verdict{verdictErase}, len(names))
+	}
+	for _, replica := range j.inOrder(ns) {
+		if verdicts := j.ask(ctx, ns, replica, names); verdicts != nil {
+			return verdicts
+		}
+	}
+	return nil
+}
+
+// ruling sorts the shards in a trash.
+type ruling struct{ erase, keep, undecided []block.ShardName }
+
+// secondWord says to erase what two distinct replicas say so of. One of the two is then not the replica whose
+// word trashed the shard, and nobody has to remember which that was. A group of one has only itself.
+func (j *judges) secondWord(ctx context.Context, names []block.ShardName) (r ruling) {
+	ns := j.Maps.Map().NamespaceByID(names[0].Namespace)
+	if ns.GetTombstone() != nil {
+		if j.rootConfirms(ctx, ns) {
+			return ruling{erase: names}
+		}
+		return ruling{undecided: names}
+	}
+	needed, words := min(2, len(ns.GetReplicas())), map[block.ShardName]int{}
+	r.undecided = names
+	for _, replica := range j.inOrder(ns) {
+		asked := r.undecided
+		verdicts := j.ask(ctx, ns, replica, asked)
+		if verdicts == nil {
+			continue
+		}
+		r.undecided = nil
+		for i, name := range asked {
+			if verdicts[i] == verdictErase {
+				words[name]++
+			}
+			switch {
+			case verdicts[i] == verdictKeep:
+				r.keep = append(r.keep, name)
+			case words[name] == needed:
+				r.erase = append(r.erase, name)
+			default:
+				r.undecided = append(r.undecided, name)
+			}
+		}
+		if slices.ContainsFunc(verdicts, func(v pb.Verdict) bool { return v != verdictErase }) {
+			j.note(replicaOn{ns.Id, replica.Peer().Node}, lagging)
+		}
+		if len(r.undecided) == 0 {
+			break
+		}
+	}
+	return r
+}
+
+// rootConfirms reads a tombstone afresh, into a map that has never held it: this node's own gave the first word.
+func (j *judges) rootConfirms(ctx context.Context, ns *clusterpb.Namespace) bool {
+	m, fresh := j.Maps.Map(), cluster.NewCache()
+	fresh.Merge(&clusterpb.Delta{ClusterId: m.ClusterID(), Epoch: max(ns.Epoch, 2) - 1, Root: m.Root()})
+	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	defer cancel()
+	_, err := meta.NewClient(j.Net, fresh).Refresh(ctx)
+	return err == nil && fresh.Map().NamespaceByID(ns.Id).GetTombstone() != nil
+}
+
+// ask returns nil for no answer.
+func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica consensus.ReplicaID, names []block.ShardName) []pb.Verdict {
+	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	defer cancel()
+	answer, err := j.Meta.QueryReplica(ctx, ns, uint64(replica), &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}})
+	if err == nil && len(answer.Verdicts) == len(names) {
+		return answer.Verdicts
+	}
+	j.Log.Debug("a replica gave no verdict", "namespace", ns.Name, "replica", replica, "error", err)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.shunned[replica.Peer().Node] = time.Now().Add(shunFor)
+	}
+	return nil
+}
+
+// inOrder returns the replicas that are worth asking, best first. An unknown namespace, which is nil, has none.
+func (j *judges) inOrder(ns *clusterpb.Namespace) (replicas []consensus.ReplicaID) {
+	now := time.Now()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, id := range ns.GetReplicas() {
+		replica := consensus.ReplicaID(id)
+		if node := replica.Peer().Node; now.After(j.shunned[node]) && !j.Net.Suspect(node) {
+			replicas = append(replicas, replica)
+		}
+	}
+	rand.Shuffle(len(replicas), func(a, b int) { replicas[a], replicas[b] = replicas[b], replicas[a] })
+	slices.SortStableFunc(replicas, func(a, b consensus.ReplicaID) int {
+		return cmp.Compare(j.hints[replicaOn{ns.Id, a.Peer().Node}].at(now), j.hints[replicaOn{ns.Id, b.Peer().Node}].at(now))
+	})
+	return replicas
+}
+
+func (h hint) at(now time.Time) standing {
+	if now.After(h.until) {
+		return perhapsLeading
+	}
+	return h.standing
+}
+
+func (j *judges) note(s replicaOn, is standing) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(j.hints) >= maxHints {
+		clear(j.hints)
+	}
+	j.hints[s] = hint{is, time.Now().Add(hintLife)}
+}
+
+func encodeNames(names []block.ShardName) []byte {
+	encoded := make([]byte, 0, len(names)*block.ShardNameBytes)
+	for _, name := range names {
+		encoded = name.Append(encoded)
+	}
+	return encoded
+}

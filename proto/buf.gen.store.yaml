@@ -1,0 +1,8 @@
+# A store decodes a message of shards without copying their bytes, which only its messages need.
+version: v2
+plugins:
+  - local: ../.tools/protoc-gen-go-vtproto
+    out: .
+    opt:
+      - paths=source_relative
+      - features=marshal+unmarshal+unmarshal_unsafe+size+clone

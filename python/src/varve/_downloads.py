@@ -1,0 +1,181 @@
+"""Saving files. Each grows under another name, and a local file is replaced only by the whole of its new contents."""
+
+import hashlib
+import os
+import stat
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
+from itertools import accumulate
+from pathlib import Path
+
+from ._session import Session
+from ._sources import CHUNK_BYTES
+from ._trees import apply_attributes, is_link, partial_name
+from .address import Address
+from .errors import Damaged, Invalid
+from .reader import Download, Found, look_up
+from .transfers import SHARE_BYTES, Progress, Transfer
+
+#: A larger file is fetched by its blocks, and what there is of it is kept if that fails.
+KEPT_BYTES = 4 << 20
+
+# Each holds a file open.
+_LARGE_AT_ONCE = 32
+_MOST_LINK_BYTES = 4095
+
+
+@dataclass(frozen=True)
+class Wanted:
+    address: Address
+    size: int
+    local: Path
+    #: Set if the file is to have its time and mode, or be a link.
+    metadata: Mapping[str, str] | None = None
+
+
+def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
+    transfer = Transfer(session, sum(file.size for file in files), progress, workers)
+    saver, plain = _Saver(session, transfer.count), [file for file in files if not is_link(file.metadata or {})]
+    transfer.run([partial(saver.save, file) for file in plain if file.size <= SHARE_BYTES])
+    large = [file for file in plain if file.size > SHARE_BYTES]
+    for first in range(0, len(large), _LARGE_AT_ONCE):
+        with ExitStack() as drafts:
+            transfer.run(
+                [task for file in large[first : first + _LARGE_AT_ONCE] for task in drafts.enter_context(saver.draft(file))]
+            )
+    transfer.run([partial(saver.link, file) for file in files if is_link(file.metadata or {})])
+
+
+@dataclass(frozen=True)
+class _Saver:
+    session: Session
+    count: Callable[[int], None]
+
+    def save(self, file: Wanted) -> None:
+        with self.draft(file) as tasks:
+            for task in tasks:
+                task()
+
+    def link(self, file: Wanted) -> None:
+        if file.size > _MOST_LINK_BYTES:
+            raise Invalid(f"{file.address} is marked as a link, but is too long for one")
+        target, temporary = b"".join(Download(self.session, file.address).chunks()), partial_name(file.local, os.urandom(8))
+        file.local.parent.mkdir(parents=True, exist_ok=True)
+        os.symlink(target, temporary)
+        try:
+            temporary.replace(file.local)
+        finally:
+            temporary.unlink(missing_ok=True)
+        self.count(file.size)
+
+    @contextmanager
+    def draft(self, file: Wanted) -> Iterator[list[Callable[[], None]]]:
+        """Gives the tasks that fill the file, which may run side by side, and afterwards gives it its name."""
+        same_size = _size_of(file.local) == file.size
+        found = look_up(self.session, file.address)[1] if same_size or file.size > KEPT_BYTES else None
+        if found and same_size and _has_blocks(file.local, found):
+            self.count(file.size)
+            yield []
+            return _finish(file.local, file)
+        file.local.parent.mkdir(parents=True, exist_ok=True)
+        with _open_partial(file.local, keep=file.size > KEPT_BYTES) as (name, fd):
+            if found is None:
+                yield [partial(self._fetch_whole, file, fd)]
+            else:
+                yield [partial(self._fetch_block, found, fd, *block) for block in _blocks(found)]
+                os.ftruncate(fd, sum(size for _, size in found.blocks))
+            _finish(name, file)
+            name.replace(file.local)
+
+    def _fetch_whole(self, file: Wanted, fd: int) -> None:
+        with open(fd, "wb", closefd=False) as out:
+            for chunk in Download(self.session, file.address).chunks(file.size):
+                self.count(out.write(chunk))
+            out.truncate()
+
+    def _fetch_block(self, found: Found, fd: int, start: int, end: int, sha256: str) -> None:
+        """A block is written in order, and a hole reads as zeros, so its last other byte shows where to go on."""
+        for at in dict.fromkeys([_written_up_to(fd, start, end), start]):
+            digest = _digest(fd, start, at)
+            self.count(at - start)
+            for chunk in Download(self.session, found, at, end).chunks():
+                digest.update(chunk)
+                self.count(len(chunk))
+                while chunk:
+                    written = os.pwrite(fd, chunk, at)
+                    at, chunk = at + written, chunk[written:]
+            if digest.hexdigest() == sha256:
+                return
+            self.count(start - end)
+        raise Damaged(f"the bytes of {found.address} from {start} on do not have their hash")
+
+
+def _finish(name: Path, file: Wanted) -> None:
+    if file.metadata is not None:
+        apply_attributes(name, file.metadata)
+
+
+def _size_of(local: Path) -> int | None:
+    with suppress(OSError):
+        if stat.S_ISREG((status := local.lstat()).st_mode):
+            return status.st_size
+    return None
+
+
+def _blocks(found: Found) -> Iterator[tuple[int, int, str]]:
+    for end, (sha256, size) in zip(accumulate(size for _, size in found.blocks), found.blocks, strict=True):
+        yield end - size, end, sha256
+
+
+def _has_blocks(local: Path, found: Found) -> bool:
+    with suppress(OSError), local.open("rb") as file:
+        same = all(_digest(file.fileno(), start, end).hexdigest() == sha256 for start, end, sha256 in _blocks(found))
+        return same and file.seek(0, os.SEEK_END) == sum(size for _, size in found.blocks)
+    return False
+
+
+def _digest(fd: int, start: int, end: int) -> "hashlib._Hash":
+    digest = hashlib.sha256()
+    for at in range(start, end, CHUNK_BYTES):
+        digest.update(os.pread(fd, min(CHUNK_BYTES, end - at), at))
+    return digest
+
+
+def _written_up_to(fd: int, start: int, end: int) -> int:
+    for at in reversed(range(start, min(end, os.fstat(fd).st_size), CHUNK_BYTES)):
+        if (chunk := os.pread(fd, min(CHUNK_BYTES, end - at), at)) != bytes(len(chunk)):
+            return at + len(chunk.rstrip(b"\0"))
+    return start
+
+
+@contextmanager
+def _open_partial(local: Path, keep: bool) -> Iterator[tuple[Path, int]]:
+    """Takes up what an earlier download left, unless another process is at work on that. With `keep` it outlasts a failure."""
+    name = partial_name(local)
+    if (fd := _lock(name)) is None:
+        name, keep = partial_name(local, os.urandom(8)), False
+        fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666)
+    try:
+        yield name, fd
+    except BaseException as error:
+        if not keep or isinstance(error, Damaged) or not os.fstat(fd).st_size:
+            name.unlink(missing_ok=True)
+        raise
+    finally:
+        os.close(fd)
+
+
+def _lock(name: Path) -> int | None:
+    import fcntl  # Only downloads need a POSIX system.
+
+    with suppress(OSError), ExitStack() as unless_kept:
+        fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
+        unless_kept.callback(os.close, fd)
+        fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        # Its last writer may have renamed it just before letting go.
+        if os.path.samestat(os.fstat(fd), name.lstat()):
+            unless_kept.pop_all()
+            return fd
+    return None

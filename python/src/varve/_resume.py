@@ -1,0 +1,114 @@
+"""Uploads that go on where they stopped. Their blocks go ahead, for a transaction to hold, and the commit only names them.
+
+A repeat finds those blocks as it would any that the namespace has, so nothing is kept on this machine.
+"""
+
+import hashlib
+import os
+import socket
+import zlib
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
+from functools import partial
+from typing import TYPE_CHECKING
+
+from ._publish import Publish
+from ._sources import Item
+from .address import Address
+from .errors import Full, NotFound, Unavailable, Unknown
+from .transactions import Transaction
+from .transfers import SHARE_BYTES, Transfer, split
+
+if TYPE_CHECKING:
+    from .client import Client
+
+#: The least that is worth hashing first, and the extra requests.
+RESUMED_BYTES = 32 << 20
+
+# What is in flight is lost with the process, so it is kept to this fraction of the upload, unless one block is more.
+_IN_FLIGHT_FRACTION = 12
+_PIECES_IN_FLIGHT = 4
+_MOST_FOUND = 500
+
+_Block = tuple[str, int]
+
+
+@contextmanager
+def sent_ahead(client: "Client", to: Address, items: list[Item], protection: str, transfer: Transfer) -> Iterator[list[Item]]:
+    """Gives the items with the blocks marked that need not be sent. If the `with` block fails, they stay held for a repeat."""
+    if sum(item.size for item in items) < RESUMED_BYTES:
+        yield items
+        return
+    name = _name_of(items)
+    with ExitStack() as renewals:
+        # A branch would hold the blocks for as long as it lasts. Hashing may take longer than a transaction may idle.
+        if holder := client.join(to) if to.in_transaction else _earlier_holder(client, to, name):
+            renewals.enter_context(holder._kept_alive())
+        hashed = _hash(client, to, items, transfer)
+        missing = _find_missing(client, to, hashed, protection)
+        missing_bytes = sum(size for _, size in missing)
+        transfer.count(sum(item.size for item in items) - missing_bytes)
+        try:
+            if missing:
+                if holder is None:
+                    holder = client.transaction(to.namespace, author=name, size=missing_bytes)
+                    renewals.enter_context(holder._kept_alive())
+                _send(client, holder, list(missing.values()), protection, transfer)
+        except (Full, NotFound):
+            # If no transaction will hold the blocks, the publish sends them itself, or says why it cannot.
+            hashed = items
+            transfer.start_over()
+        yield hashed
+        if holder and not to.in_transaction:
+            holder.abandon()
+
+
+def _name_of(items: Sequence[Item]) -> str:
+    """It is the same for a repeat, and tells a reader of `varve txn ls` whose upload it is."""
+    place = os.path.commonprefix([item.change.path for item in items])
+    return f"python@{socket.gethostname():.40} (upload {zlib.crc32(place.encode(errors='replace')):08x})"
+
+
+def _earlier_holder(client: "Client", to: Address, name: str) -> Transaction | None:
+    for listed in client._ask(to, "ListTransactions", {})["transactions"]:
+        if listed["author"] == name and not int(listed["changes"]):
+            return client.join(Address(to.namespace, listed["ref"]))
+    return None
+
+
+def _hash(client: "Client", to: Address, items: Sequence[Item], transfer: Transfer) -> list[Item]:
+    block_bytes = int(client._session.query(to.namespace, "GetNamespace", {"name": to.namespace})["settings"]["block_size"])
+    hashed = [replace(item, known=dict.fromkeys(range(0, item.size, block_bytes), ("", 0))) for item in items]
+
+    def hash_block(item: Item, start: int) -> None:
+        digest, end = hashlib.sha256(), min(start + block_bytes, item.size)
+        for chunk in item.chunks(start, end):
+            digest.update(chunk)
+        item.known[start] = digest.hexdigest(), end - start
+
+    transfer.run([partial(hash_block, item, start) for item in hashed for start in item.known])
+    return hashed
+
+
+def _find_missing(client: "Client", to: Address, items: Sequence[Item], protection: str) -> dict[_Block, Item]:
+    """Returns a put for each distinct block that the namespace lacks."""
+    puts = {block: item.section(start, block[1]) for item in items for start, block in item.known.items()}
+    blocks = list(puts)
+    for first in range(0, len(blocks), _MOST_FOUND):
+        asked = blocks[first : first + _MOST_FOUND]
+        request = {"protection": protection, "blocks": [{"sha256": sha256, "size": size} for sha256, size in asked]}
+        for block, found in zip(asked, client._ask(to, "FindBlocks", request)["found"], strict=True):
+            if found:
+                del puts[block]
+    return puts
+
+
+def _send(client: "Client", holder: Transaction, puts: Sequence[Item], protection: str, transfer: Transfer) -> None:
+    window = sum(put.size for put in puts) // _IN_FLIGHT_FRACTION
+    piece_bytes = max(min(window // _PIECES_IN_FLIGHT, SHARE_BYTES), *(put.size for put in puts))
+    pieces = [Publish(client._session, holder._address, piece, {}, transfer.count) for piece in split(puts, piece_bytes)]
+    try:
+        transfer.run([partial(piece.run, protection, hold=True) for piece in pieces], max(1, window // piece_bytes))
+    except Unknown:
+        raise Unavailable("a piece of the upload got no answer; nothing was applied") from None

@@ -1,0 +1,112 @@
+"""A change with its bytes, in a form that can be read again for each attempt."""
+
+import os
+import shutil
+import stat
+import tempfile
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from typing import IO, Any
+
+from .changes import Change, Put
+from .errors import Invalid, VarveError
+
+CHUNK_BYTES = 256 << 10
+SPOOL_BYTES = 16 << 20
+
+
+@dataclass(frozen=True)
+class Item:
+    change: Change
+    size: int = 0
+    #: Yields the bytes from an offset on. Threads may call it at once.
+    read: Callable[[int], Iterable[bytes]] = lambda _: ()
+    #: The blocks that need not be sent: the SHA-256 and size of each, by its offset, in order.
+    known: dict[int, tuple[str, int]] = field(default_factory=dict)
+    #: It is a part of a file, which goes on beyond it.
+    is_section: bool = False
+
+    def chunks(self, start: int = 0, end: int | None = None) -> Iterator[bytes]:
+        end = self.size if end is None else end
+        with _reading(self.change):
+            for chunk in self.read(start):
+                yield chunk[: end - start]
+                if (start := start + len(chunk)) >= end and (end < self.size or self.is_section):
+                    return
+                if start > end:
+                    break
+            if start != end:
+                raise OSError("its size changed while it was being read")
+
+    def section(self, start: int, size: int) -> "Item":
+        return Item(Put(self.change.path, b""), size, lambda at: self.read(start + at), is_section=True)
+
+    def unsent_bytes(self) -> int:
+        return self.size - sum(size for _, size in self.known.values())
+
+
+@contextmanager
+def prepare(changes: Iterable[Change]) -> Iterator[list[Item]]:
+    with ExitStack() as spools:
+        items = []
+        for change in changes:
+            with _reading(change):
+                items.append(_item(change, change.content, spools) if isinstance(change, Put) else Item(change))
+        yield items
+
+
+@contextmanager
+def _reading(change: Change) -> Iterator[None]:
+    try:
+        yield
+    except VarveError:
+        raise
+    except OSError as error:
+        raise Invalid(f"cannot read the source of {change.path!r}: {error}") from error
+
+
+def _item(put: Put, content: Any, spools: ExitStack) -> Item:
+    if isinstance(content, str):
+        raise TypeError(f"the content of {put.path!r} is a str: encode it, or give a local file as a Path")
+    if isinstance(content, os.PathLike):
+        status = os.stat(content)
+        if stat.S_ISREG(status.st_mode):
+            return Item(put, status.st_size, lambda start: _path_chunks(content, start))
+        content = spools.enter_context(open(content, "rb"))  # noqa: SIM115
+    if not hasattr(content, "read"):
+        view = memoryview(content)
+        flat = view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
+        return Item(
+            put, len(flat), lambda start: (bytes(flat[at : at + CHUNK_BYTES]) for at in range(start, len(flat), CHUNK_BYTES))
+        )
+    if not _seekable(content):
+        # A pipe can be read only once, and a retry needs it again.
+        spool = spools.enter_context(tempfile.SpooledTemporaryFile(SPOOL_BYTES))  # noqa: SIM115
+        shutil.copyfileobj(content, spool)
+        spool.seek(0)
+        content = spool
+    start, lock = content.tell(), threading.Lock()
+    content.seek(0, os.SEEK_END)
+    return Item(put, max(content.tell() - start, 0), lambda at: _file_chunks(content, start + at, lock))
+
+
+def _seekable(file: Any) -> bool:
+    return bool(file.seekable()) if hasattr(file, "seekable") else isinstance(file, tempfile.SpooledTemporaryFile)
+
+
+def _path_chunks(path: os.PathLike[str], start: int) -> Iterator[bytes]:
+    with open(path, "rb") as file:
+        yield from _file_chunks(file, start, threading.Lock())
+
+
+def _file_chunks(file: IO[bytes], start: int, lock: threading.Lock) -> Iterator[bytes]:
+    while True:
+        with lock:
+            file.seek(start)
+            chunk = bytes(file.read(CHUNK_BYTES))
+        if not chunk:
+            return
+        start += len(chunk)
+        yield chunk

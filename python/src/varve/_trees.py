@@ -1,0 +1,95 @@
+"""Files on a disk, and what they have besides their bytes. In a namespace that is metadata, as the command line writes it."""
+
+import hashlib
+import os
+import re
+import stat
+from collections.abc import Collection, Iterator, Mapping
+from itertools import count
+from pathlib import Path
+
+from .changes import Put
+from .errors import Invalid
+
+_LINK, _EXECUTABLE = "120777", "100755"
+_PARTIAL = re.compile(r"\.varve-.*\.partial")
+_TIME = re.compile(r"(-?\d{1,10})(?:\.(\d*))?")
+
+
+def local_files(local: Path, path: str, follow_links: bool) -> list[Put]:
+    """Returns a file, or a folder's files. If any cannot be stored it names them all, lest a dataset be published in part."""
+    puts, unusable = [], []
+
+    def visit(entry: Path, path: str, follow: bool) -> None:
+        try:
+            status = entry.stat() if follow else entry.lstat()
+            if not stat.S_ISDIR(status.st_mode):
+                puts.append(_put(entry, path, status, named=entry == local))
+            elif entry != local and entry.is_symlink():
+                raise OSError("it is a link to a folder, and only links to files can be followed")
+            else:
+                for inner in sorted(entry.iterdir()):
+                    if not _PARTIAL.fullmatch(inner.name):
+                        visit(inner, f"{path.rstrip('/')}/{inner.name}" if path else inner.name, follow_links)
+        except OSError as error:
+            unusable.append(f"\n  {entry}: {error.strerror or error}")
+
+    visit(local, path + local.name if not local.is_dir() and (not path or path.endswith("/")) else path, True)
+    if unusable:
+        raise Invalid("these cannot be published:" + "".join(unusable))
+    return puts
+
+
+def _put(entry: Path, path: str, status: os.stat_result, named: bool) -> Put:
+    if stat.S_ISLNK(status.st_mode):
+        return Put(path, os.readlink(bytes(entry)), metadata={"mode": _LINK})
+    if not stat.S_ISREG(status.st_mode) and not named:
+        raise OSError("it is a socket, pipe or device")
+    if not os.access(entry, os.R_OK):
+        raise OSError("it cannot be read")
+    metadata = {"mtime": "{}.{:09}".format(*divmod(status.st_mtime_ns, 10**9))}
+    return Put(path, entry, metadata=metadata | ({"mode": _EXECUTABLE} if status.st_mode & stat.S_IXUSR else {}))
+
+
+def _mode(metadata: Mapping[str, str]) -> int:
+    """A value that cannot be read is ignored, since another tool may have meant something else by it."""
+    mode = metadata.get("mode", "")
+    return int(mode, 8) if re.fullmatch("[0-7]{1,6}", mode) else 0
+
+
+def is_link(metadata: Mapping[str, str]) -> bool:
+    return stat.S_ISLNK(_mode(metadata))
+
+
+def apply_attributes(file: Path, metadata: Mapping[str, str]) -> None:
+    """Whoever may read the file may run it, so the umask has its say."""
+    status, mode = file.stat(), _mode(metadata)
+    if (executable := stat.S_ISREG(mode) and bool(mode & stat.S_IXUSR)) != bool(status.st_mode & stat.S_IXUSR):
+        file.chmod(status.st_mode & 0o666 | ((status.st_mode & 0o444) >> 2 if executable else 0))
+    if time := _TIME.fullmatch(metadata.get("mtime", "")):
+        os.utime(file, ns=(status.st_atime_ns, int(time[1]) * 10**9 + int((time[2] or "").ljust(9, "0")[:9])))
+
+
+def partial_name(local: Path, salt: bytes = b"") -> Path:
+    """Where a file grows until it is whole. Without salt it is the same each time, so that a repeat finds it."""
+    return local.with_name(f".varve-{hashlib.sha256(os.fsencode(local.name) + salt).hexdigest()[:24]}.partial")
+
+
+def check_folder(folder: Path, top: Path) -> None:
+    """A link on the way from `top` would send files outside it, or over others in it."""
+    for step in (folder, *folder.parents):
+        if top in step.parents and step.is_symlink():
+            raise Invalid(f"{step} is a link, which may lead outside {top} or to other files in it; no file was written")
+    if not folder.resolve().is_relative_to(top.resolve()):
+        raise Invalid(f"{folder} leads outside {top}; no file was written")
+
+
+def lay_out(paths: Collection[str], top: Path) -> Iterator[tuple[str, Path]]:
+    """Gives each path a place in the folder. A version may have both `a` and `a/b`, and the file then becomes `a~1`, or if
+    that is taken `a~2`, and so on. A download makes its links last, so only one that is there now is in its way."""
+    folders = {path[:end] for path in paths for end, letter in enumerate(path) if letter == "/"}
+    for folder in folders:
+        check_folder(top / f"{folder}/", top)
+    for path in paths:
+        free = (name for n in count(1) if (name := f"{path}~{n}") not in paths and name not in folders)
+        yield path, top / (next(free) if path in folders else path)

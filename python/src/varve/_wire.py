@@ -1,0 +1,98 @@
+"""A publish's parts, and its reply, in protobuf's binary form. The numbers are those of varve.proto.
+
+Nothing else needs that form, and the protobuf package would tie a job to a version that its frameworks may not share.
+"""
+
+import base64
+from collections.abc import Mapping
+from typing import Any
+
+from .changes import Change, Copy, Delete, Put, Restore
+from .errors import Invalid
+
+
+def change_part(change: Change, size: int) -> bytes:
+    fields = _text(1, change.path)
+    match change:
+        case Put():
+            metadata = b"".join(_bytes(2, _text(1, name) + _text(2, value)) for name, value in (change.metadata or {}).items())
+            fields += _bytes(3, _text(1, change.content_type) + metadata + _number(4, size))
+        case Delete():
+            fields += _number(2, change.recursive) + _bytes(4, _number(1, change.missing_ok))
+        case Copy():
+            copy = _text(1, change.source) + _text(2, change.source_ref) + _number(3, change.move)
+            fields += _number(2, change.recursive) + _bytes(5, copy)
+        case Restore():
+            return _part(_bytes(1, fields + _number(2, True) + _bytes(7, _text(1, change.source_ref))))
+    return _part(_bytes(1, fields + _number(6, change.if_version)))
+
+
+def data_part(size: int) -> bytes:
+    return _part(_number(2, size))
+
+
+def known_part(sha256: str, size: int) -> bytes:
+    return _part(_bytes(5, _text(1, sha256) + _number(2, size)))
+
+
+def end_part(crc32c: int) -> bytes:
+    return _part(_fixed(3, crc32c, 4))
+
+
+def commit_part(request_id: Mapping[str, str], options: Mapping[str, Any]) -> bytes:
+    fields = _fixed(1, int(request_id["namespace_id"]), 8) + _number(2, int(request_id["birth_ms"]))
+    fields = _bytes(1, fields + _bytes(3, base64.b64decode(request_id["nonce"])))
+    fields += _text(2, options.get("message", "")) + _text(3, options.get("idempotency_key", ""))
+    return _part(_bytes(4, fields + _number(4, options.get("if_head")) + _text(5, options.get("author", ""))))
+
+
+def outcome(data: bytes) -> dict[str, Any]:
+    """Raises IndexError or KeyError if the data is no message."""
+    numbers, at = {}, 0
+    while at < len(data):
+        tag, at = _read_varint(data, at)
+        if tag & 7 in (0, 2):
+            numbers[tag], at = _read_varint(data, at)
+        at += {0: 0, 1: 8, 2: numbers.get(tag, 0), 5: 4}[tag & 7]
+    return {"version": numbers.get(1 << 3, 0), "replayed": bool(numbers.get(2 << 3)), "logged_ms": numbers.get(3 << 3, 0)}
+
+
+def _read_varint(data: bytes, at: int) -> tuple[int, int]:
+    value = shift = 0
+    while data[at] & 0x80:
+        value, shift, at = value | (data[at] & 0x7F) << shift, shift + 7, at + 1
+    return value | data[at] << shift, at + 1
+
+
+def _varint(value: int) -> bytes:
+    if not 0 <= value < 1 << 64:
+        raise Invalid(f"{value} is neither a version nor a size")
+    out = bytearray()
+    while value > 0x7F:
+        out.append(value & 0x7F | 0x80)
+        value >>= 7
+    out.append(value)
+    return bytes(out)
+
+
+def _part(message: bytes) -> bytes:
+    return _varint(len(message)) + message
+
+
+def _number(field: int, value: int | None) -> bytes:
+    return b"" if value is None else _varint(field << 3) + _varint(value)
+
+
+def _fixed(field: int, value: int, width: int) -> bytes:
+    return _varint(field << 3 | (1 if width == 8 else 5)) + value.to_bytes(width, "little")
+
+
+def _bytes(field: int, value: bytes) -> bytes:
+    return _varint(field << 3 | 2) + _part(value)
+
+
+def _text(field: int, value: str) -> bytes:
+    try:
+        return _bytes(field, value.encode()) if value else b""
+    except UnicodeEncodeError:
+        raise Invalid(f"{value!r} is not UTF-8") from None

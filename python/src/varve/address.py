@@ -1,0 +1,69 @@
+"""Addresses: varve://namespace[@ref]/path."""
+
+import re
+from dataclasses import dataclass, replace
+
+from .errors import Invalid
+
+SCHEME = "varve://"
+
+# The gateway knows the exact rules. This keeps a name from changing the meaning of a URL.
+_HOST = re.compile(r"([a-z0-9-]+)(?:@([a-z0-9TZ.:+~-]+))?")
+_VERSION = re.compile(r"v\d+")
+_MOVING = re.compile(r"(\d{4}-\d\d-\d\d(T[^~]*)?)?(~.*)?")
+
+
+@dataclass(frozen=True)
+class Address:
+    """A file, a folder or a prefix at one version of a namespace. Nothing in its path is escaped."""
+
+    namespace: str
+    #: Empty for the newest version, "v42" for a version, a snapshot's or a branch's name, or an open transaction's "txn-…".
+    #: "2027-06-01" is the last version up to the end of that day in UTC, and "~1" or "v1.0~2" count back.
+    ref: str = ""
+    path: str = ""
+
+    def __post_init__(self) -> None:
+        if "@" in self.namespace or not _HOST.fullmatch(self.host):
+            raise Invalid(f"{self.host!r} is not NAMESPACE[@REF], such as tiles, tiles@v42 or tiles@~1")
+
+    @staticmethod
+    def parse(address: "str | Address") -> "Address":
+        """Reads an address, with or without its varve://."""
+        if isinstance(address, Address):
+            return address
+        host, _, path = address.removeprefix(SCHEME).partition("/")
+        if not (match := _HOST.fullmatch(host)):
+            raise Invalid(f"{address!r} is not an address: write varve://NAMESPACE[@REF]/PATH")
+        return Address(match[1], match[2] or "", path)
+
+    def __str__(self) -> str:
+        return f"{SCHEME}{self.host}/{self.path}"
+
+    @property
+    def host(self) -> str:
+        return f"{self.namespace}@{self.ref}" if self.ref else self.namespace
+
+    @property
+    def in_transaction(self) -> bool:
+        return self.ref.startswith("txn-")
+
+    @property
+    def named(self) -> bool:
+        """Whether its ref is a snapshot's name or a branch's. Only the namespace knows which."""
+        return not (self.moving or self.in_transaction or "~" in self.ref or _VERSION.fullmatch(self.ref))
+
+    @property
+    def moving(self) -> bool:
+        """Whether the next commit may change the version that it means."""
+        return bool(_MOVING.fullmatch(self.ref))
+
+    def with_path(self, path: str) -> "Address":
+        return replace(self, path=path)
+
+    def as_folder(self) -> "Address":
+        return self if not self.path or self.path.endswith("/") else self.with_path(self.path + "/")
+
+    def pin(self, version: int) -> "Address":
+        """Stays at the version that was just read. A snapshot's name is kept, since it outlives its version's number."""
+        return replace(self, ref=f"v{version}") if self.moving else self

@@ -1,0 +1,64 @@
+"""The parts of a commit. Their order does not matter: sources are read as they were before it.
+
+`if_version` makes the commit a Conflict unless the path is at that version. ABSENT is the version of no file.
+"""
+
+import os
+from collections.abc import Mapping
+from dataclasses import KW_ONLY, dataclass, field
+from typing import IO, Protocol
+
+ABSENT = 0
+
+
+class _Array(Protocol):
+    def __buffer__(self, flags: int, /) -> memoryview: ...
+
+
+#: Bytes, an array, a local file's Path, or an open binary file, which is read from its present position.
+Content = bytes | bytearray | memoryview | _Array | os.PathLike[str] | IO[bytes]
+
+
+@dataclass(frozen=True)
+class Put:
+    path: str
+    content: Content = field(repr=False)
+    _: KW_ONLY
+    content_type: str = ""
+    metadata: Mapping[str, str] | None = None
+    if_version: int | None = None
+
+
+@dataclass(frozen=True)
+class Delete:
+    """Deletes a file, or with `recursive` a folder, whose path is empty or ends in "/"."""
+
+    path: str
+    _: KW_ONLY
+    recursive: bool = False
+    missing_ok: bool = False
+    if_version: int | None = None
+
+
+@dataclass(frozen=True)
+class Copy:
+    """Copies or moves a file, or with `recursive` a folder, within the namespace. No bytes travel."""
+
+    source: str
+    path: str
+    _: KW_ONLY
+    source_ref: str = ""
+    move: bool = False
+    recursive: bool = False
+    if_version: int | None = None
+
+
+@dataclass(frozen=True)
+class Restore:
+    """Makes a folder just what it was at a version. For the top folder, "", that is a rollback."""
+
+    path: str
+    source_ref: str
+
+
+Change = Put | Delete | Copy | Restore

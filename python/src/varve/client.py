@@ -1,0 +1,371 @@
+"""The client. Wherever it takes an address, that is varve://NAMESPACE[@REF]/PATH, with or without its varve://."""
+
+import io
+import itertools
+import math
+import os
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import asdict
+from pathlib import Path
+from typing import Any, Literal
+
+from ._downloads import Wanted, download
+from ._gateways import chance
+from ._publish import Publish, commit_options
+from ._resume import sent_ahead
+from ._revert import revert
+from ._session import Message, Session
+from ._sources import prepare
+from ._trees import lay_out, local_files
+from .address import Address
+from .changes import Change, Content, Delete, Put
+from .config import Config
+from .errors import Conflict, Invalid, NoSuchFile, Unavailable, VarveError
+from .reader import Download, Reader, look_up
+from .records import Branch, Difference, File, LogEntry, Namespace, Outcome, Snapshot, Usage
+from .transactions import OnConflict, Transaction
+from .transfers import Progress, Transfer
+
+Where = str | Address
+Protection = Literal["", "auto", "replicated", "erasure"]
+
+
+class Client:
+    """Speaks to one cluster, and fails over, retries and backs off by itself.
+
+    Threads may share it, it goes on working after a fork, and it can be pickled (with its secret).
+    A write that raises any VarveError but Unknown was not applied, and never will be.
+    """
+
+    def __init__(self, config: Config | str | os.PathLike[str] | None = None, *, endpoints: Sequence[str] = ()) -> None:
+        """Takes a Config as it is. Otherwise it finds its cluster as the command line does: see Config.load."""
+        self.config = config if isinstance(config, Config) else Config.load(config, endpoints)
+        self._session = Session(self.config)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Client, (self.config,)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Drops the idle connections."""
+        self._session.transport.close()
+
+    @property
+    def storage_options(self) -> dict[str, Any]:
+        """What fsspec, xarray or pandas need to reach this client's cluster, with its key."""
+        return asdict(self.config)
+
+    # Writing
+
+    def publish(
+        self,
+        namespace: Where,
+        changes: Iterable[Change],
+        *,
+        message: str = "",
+        author: str = "",
+        key: str = "",
+        if_head: int | None = None,
+        protection: Protection = "",
+        workers: int = 1,
+        resume: bool = False,
+        progress: Progress | None = None,
+    ) -> Outcome:
+        """Makes one version out of all the changes, or does nothing. At a branch's or transaction's address it writes into that.
+
+        Once a commit with `key` has succeeded, the same key gives the same version again, from any process.
+        With `resume`, or several `workers`, a large publish sends only what the namespace lacks, and so can be resumed.
+        """
+        to, options = Address.parse(namespace), commit_options(message, author, key, if_head)
+        if to.path or to.ref and (options or not (to.in_transaction or to.named)):
+            raise Invalid(
+                f"cannot publish to {to}: name a namespace, or a branch or transaction and leave the options to its commit"
+            )
+        with prepare(changes) as items:
+            transfer = Transfer(self._session, sum(item.size for item in items), progress, workers)
+            with sent_ahead(self, to, items, protection, transfer) if resume or workers > 1 else nullcontext(items) as rest:
+                if not to.ref:
+                    return Publish(self._session, to, rest, options, transfer.count).run(protection)
+                transfer.write(to, rest, protection)
+                return Outcome(0, False)
+
+    def put(
+        self,
+        address: Where,
+        content: Content,
+        *,
+        content_type: str = "",
+        metadata: Mapping[str, str] | None = None,
+        if_version: int | None = None,
+        message: str = "",
+        key: str = "",
+    ) -> Outcome:
+        """Publishes one file."""
+        at = Address.parse(address)
+        put = Put(at.path, content, content_type=content_type, metadata=metadata, if_version=if_version)
+        return self.publish(at.with_path(""), [put], message=message, key=key)
+
+    def delete(self, address: Where, *, recursive: bool = False, message: str = "", key: str = "") -> Outcome:
+        """Deletes a file, or with `recursive` a folder."""
+        at = Address.parse(address).as_folder() if recursive else Address.parse(address)
+        return self.publish(at.with_path(""), [Delete(at.path, recursive=recursive)], message=message, key=key)
+
+    def upload(
+        self,
+        local: str | os.PathLike[str],
+        address: Where,
+        *,
+        message: str = "",
+        key: str = "",
+        follow_links: bool = False,
+        workers: int = 4,
+        progress: Progress | None = None,
+    ) -> Outcome:
+        """Publishes a local file, or the contents of a folder, as one commit. It keeps times, executable bits and links,
+        and a repeat goes on where it stopped."""
+        at = Address.parse(address)
+        puts = local_files(Path(local), at.path, follow_links)
+        return self.publish(at.with_path(""), puts, message=message, key=key, workers=workers, resume=True, progress=progress)
+
+    def transaction(
+        self,
+        namespace: str,
+        *,
+        message: str = "",
+        author: str = "",
+        key: str = "",
+        if_head: int | None = None,
+        ttl: float = 0,
+        size: int = 0,
+        on_conflict: OnConflict = "",
+    ) -> Transaction:
+        """Begins a transaction. It expires once unused for `ttl` seconds, or with 0 for the gateway's default.
+
+        `size` is the most that it will upload. That much room is set aside now, so that a refusal comes before the work.
+        """
+        fields = {"ttl_ms": math.ceil(ttl * 1000), "author": author, "bytes": size}
+        return self._begin(Address.parse(namespace), fields, commit_options(message, author, key, if_head), on_conflict)
+
+    def join(self, address: Where, *, message: str = "", author: str = "", key: str = "") -> Transaction:
+        """Returns a handle on a transaction or a branch that any process began. A `with` block around it commits it."""
+        return Transaction(self, Address.parse(address), None, commit_options(message, author, key, None))
+
+    def create_branch(self, address: Where, name: str, *, author: str = "") -> Transaction:
+        """Makes a transaction that has a name and does not expire, at the address's version. Its address is NAMESPACE@NAME."""
+        if not name:
+            raise Invalid("a branch needs a name")
+        return self._begin(Address.parse(address), {"branch": name, "author": author}, {"message": f"merge {name}"})
+
+    def merge_branch(
+        self, address: Where, *, message: str = "", author: str = "", key: str = "", on_conflict: OnConflict = ""
+    ) -> Outcome:
+        """Makes one version of all that the branch has changed, which ends it. See Transaction.commit."""
+        message = message or f"merge {Address.parse(address).ref}"
+        return self.join(address, message=message, author=author, key=key).commit(on_conflict=on_conflict)
+
+    def delete_branch(self, address: Where) -> None:
+        """Drops all that was written to it. One that was merged is gone already."""
+        with suppress(Conflict):
+            self.join(address).abort()
+
+    def branches(self, namespace: str) -> list[Branch]:
+        listed = self._ask(Address.parse(namespace), "ListTransactions", {"branches": True})["transactions"]
+        return [Branch._decode({**branch, "name": branch["ref"]}) for branch in listed]
+
+    def _may_change(self, at: Address) -> bool:
+        """Whether it lies in a transaction or a branch."""
+        return at.in_transaction or at.named and bool(self._ask(at, "List", {"ref": at.ref, "prefix": "/"})["branch"])
+
+    def _base(self, at: Address) -> int:
+        return int(self._ask(at, "List", {"ref": at.ref, "prefix": "/"})["at"])
+
+    def _begin(self, at: Address, fields: Message, options: Message, on_conflict: OnConflict = "") -> Transaction:
+        request = {"namespace": at.namespace, "ref": at.ref, **fields}
+        advice = "it is safe to begin another: one that nobody uses expires, and a branch's name is then reported as taken"
+        begun = self._session.write(at.namespace, "BeginTransaction", lambda id: {**request, "request_id": id}, advice)
+        return Transaction(self, Address(at.namespace, begun["transaction"]), int(begun["version"]), options, on_conflict)
+
+    # Reading
+
+    def stat(self, address: Where) -> File:
+        return look_up(self._session, Address.parse(address))[0]
+
+    def read(self, address: Where, start: int = 0, end: int | None = None) -> bytes:
+        """Returns what [start:end] of the file's bytes would."""
+        what = Address.parse(address)
+        if end is None or 0 <= start < end:
+            return b"".join(Download(self._session, what, start, end).chunks())
+        file, found = look_up(self._session, what)
+        return b"".join(Download(self._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
+
+    def open(self, address: Where) -> io.BufferedReader:
+        """Opens a file to stream it. It keeps the contents that it has now."""
+        return io.BufferedReader(Reader(self._session, Address.parse(address)))
+
+    def ls(self, address: Where, *, recursive: bool = False, metadata: bool = False, page_size: int = 1000) -> Iterator[File]:
+        """Yields the paths that start with the address's, in byte order, and all from one version."""
+        at, start = Address.parse(address), ""
+        while True:
+            request = {"ref": at.ref, "prefix": at.path, "recursive": recursive, "from": start, "limit": page_size}
+            page = self._ask(at, "List", {**request, "metadata": metadata})
+            yield from map(File._decode, page["files"])
+            at, start = at.pin(int(page["at"])), page["next"]
+            if not start:
+                return
+
+    @contextmanager
+    def pinned(self, address: Where) -> Iterator[str]:
+        """Gives the address at the present version, and keeps that from expiring, for reads that must agree with each other."""
+        at = Address.parse(address)
+        if at.ref and at.moving:
+            at = at.pin(self._base(at))
+        if at.ref and not (at.ref[0] == "v" and at.ref[1:].isdecimal()):
+            yield str(at)
+            return
+        version, hold = self._hold(at)
+        with hold or nullcontext():
+            yield str(at.pin(version))
+            if hold:
+                hold.abandon()
+
+    def _hold(self, at: Address) -> tuple[int, Transaction | None]:
+        """A hold needs a key and a majority. A read needs neither, so it goes ahead without one."""
+        try:
+            described = self._session.query(at.namespace, "GetNamespace", {"name": at.namespace})
+        except Unavailable:
+            if not at.ref:
+                raise
+            return 0, None
+        if any(int(described["settings"].get(limit, 0)) for limit in ("keep_versions", "keep_for_ms")):
+            with suppress(VarveError):
+                hold = self._begin(at, {"read_only": True, "ttl_ms": 30_000}, {})
+                return hold.base or 0, hold
+        return int(described["head"]), None
+
+    def download(
+        self, address: Where, local: str | os.PathLike[str], *, workers: int = 4, progress: Progress | None = None
+    ) -> None:
+        """Saves a file as `local`, or the contents of a folder under it, all from one version, and with their times, executable
+        bits and links. It passes over what is there already, and a repeat goes on where it stopped."""
+        with self.pinned(address) as pinned:
+            download(self._session, self._find(Address.parse(pinned), Path(local)), progress, workers)
+
+    def _find(self, at: Address, local: Path) -> list[Wanted]:
+        folder, files = self._files_at(at)
+        if folder is None:
+            return [
+                Wanted(at, file.size, local / Path(at.path).name if local.is_dir() else local, file.metadata) for file in files
+            ]
+        found = {file.path[len(folder) :]: file for file in files}
+        return [
+            Wanted(at.with_path(found[path].path), found[path].size, to, found[path].metadata)
+            for path, to in lay_out(found, local)
+        ]
+
+    def _files_at(self, at: Address) -> tuple[str | None, Iterable[File]]:
+        """Returns None and the file that an address names; or else its folder, and all that is in it."""
+        folder = at.as_folder()
+        if at != folder:
+            with suppress(NoSuchFile):
+                return None, [self.stat(at)]
+        files = self.ls(folder, recursive=True, metadata=True)
+        if (first := next(files, None)) is not None:
+            return folder.path, itertools.chain([first], files)
+        if at.path:
+            raise NoSuchFile(f"there is nothing at {at}")
+        return "", []
+
+    def du(self, address: Where) -> Usage:
+        """Adds up the files of a folder, and of each folder in it."""
+        counts: Counter[str] = Counter()
+        sizes: Counter[str] = Counter()
+        with self.pinned(address) as pinned:
+            folder, files = self._files_at(Address.parse(pinned))
+            for file in files:
+                inner = "" if folder is None else file.path[: file.path.find("/", len(folder)) + 1]
+                counts[inner] += 1
+                sizes[inner] += file.size
+        return Usage(counts.total(), sizes.total(), {path: Usage(counts[path], sizes[path], {}) for path in counts if path})
+
+    # History
+
+    def log(self, address: Where) -> Iterator[LogEntry]:
+        """Yields, newest first, the commits that changed a file, a folder (which ends in "/") or the namespace."""
+        at = Address.parse(address)
+        page: Message = {"next": "0"}
+        while True:
+            page = self._ask(at, "Log", {"ref": at.ref, "path": at.path, "from": page["next"]})
+            yield from map(LogEntry._decode, page["entries"])
+            if not int(page["next"]):
+                return
+
+    def diff(self, address: Where, to_ref: str | None = None) -> Iterator[Difference]:
+        """Yields what differs, under the address's path, from its version to another: by default the newest.
+
+        A branch or a transaction alone yields what it has changed.
+        """
+        old, start = Address.parse(address), ""
+        new = Address(old.namespace, to_ref or "")
+        if to_ref is None and self._may_change(old):
+            old, new = new.with_path(old.path).pin(self._base(old)), old
+        while True:
+            page = self._ask(old, "Diff", {"from_ref": old.ref, "to_ref": new.ref, "prefix": old.path, "from": start})
+            yield from map(Difference._decode, page["differences"])
+            old, new, start = old.pin(int(page["from_version"])), new.pin(int(page["to_version"])), page["next"]
+            if not start:
+                return
+
+    def revert(self, address: Where, *, message: str = "", author: str = "", key: str = "") -> Outcome:
+        """Makes a version that undoes one commit, or its part under a path. If later ones have changed that, it is a Conflict."""
+        return revert(self, Address.parse(address), message, author, key)
+
+    def create_snapshot(self, address: Where, name: str) -> Outcome:
+        """Names the address's version for ever."""
+        at = Address.parse(address)
+        request = {"namespace": at.namespace, "ref": at.ref, "name": name}
+        advice = "it is safe to repeat: if the snapshot was made, its name is then reported as taken"
+        return Outcome._decode(
+            self._session.write(at.namespace, "CreateSnapshot", lambda id: {**request, "request_id": id}, advice)
+        )
+
+    def delete_snapshot(self, namespace: str, name: str) -> None:
+        """Lets its version expire like any other. The name stays taken."""
+        request = {"namespace": namespace, "name": name}
+        advice = "it is safe to repeat: if the snapshot was deleted, it is then not found"
+        self._session.write(namespace, "DeleteSnapshot", lambda id: {**request, "request_id": id}, advice)
+
+    def snapshots(self, namespace: str) -> Iterator[Snapshot]:
+        page: Message = {"next": ""}
+        while True:
+            page = self._ask(Address.parse(namespace), "ListSnapshots", {"from": page["next"]})
+            yield from map(Snapshot._decode, page["snapshots"])
+            if not page["next"]:
+                return
+
+    # Namespaces
+
+    def create_namespace(self, name: str, *, replicas: int = 0, **settings: Any) -> Namespace:
+        """The settings are those of the API, such as protection="replicated" or keep_versions=100."""
+        # With an ID of the client's making, a retry can tell its own namespace from somebody else's.
+        request = {"name": name, "replicas": replicas, "settings": settings, "id": str(chance.getrandbits(63) | 1 << 33)}
+        advice = "see whether the namespace exists, and create it again if not"
+        created = self._session.change("", "CreateNamespace", request, advice)
+        self._session.forget(name)
+        return Namespace._decode(created)
+
+    def namespace(self, name: str) -> Namespace:
+        return Namespace._decode(self._session.query(name, "GetNamespace", {"name": name}))
+
+    def namespaces(self) -> list[str]:
+        """Returns the names of those that the key may use."""
+        return [entry["name"] for entry in self._session.query("", "ListNamespaces", {})["namespaces"]]
+
+    def _ask(self, at: Address, method: str, request: Message) -> Message:
+        return self._session.query(at.namespace, method, {"namespace": at.namespace, **request})

@@ -1,0 +1,306 @@
+"""The fsspec file system for varve://NAMESPACE[@REF]/PATH. It caches no listing, so every answer is fresh."""
+
+import os
+import shutil
+import threading
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field, fields, replace
+from datetime import datetime
+from glob import has_magic
+from pathlib import Path
+from typing import Any
+
+from fsspec import AbstractFileSystem
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.implementations.local import make_path_posix
+
+from ._downloads import Wanted, download
+from ._fsspec_parts import FileSystemTransaction, FileToRead, FileToWrite, describe, folder
+from ._trees import check_folder
+from .address import Address
+from .changes import ABSENT, Change, Copy, Delete, Put
+from .client import Client
+from .config import Config
+from .errors import Conflict, NoSuchFile, NotFound
+from .transfers import Progress
+
+
+class _Exists(Conflict, FileExistsError):
+    """What fsspec expects of an exclusive write that loses."""
+
+
+@dataclass
+class _Call:
+    """One bulk call. fsspec decides what goes where, file by file, and this gathers it to be done at once."""
+
+    exits: ExitStack
+    pinned: dict[Address, str] = field(default_factory=dict)
+    changes: defaultdict[Address, list[Change]] = field(default_factory=lambda: defaultdict(list))
+    downloads: list[Wanted] = field(default_factory=list)
+    #: Where they go, unless the caller has named each file's place.
+    top: Path | None = None
+    #: Whether a namespace at a ref is a transaction or a branch.
+    changing: dict[str, bool] = field(default_factory=dict)
+    #: What was listed at a fixed version, by name.
+    seen: dict[str, dict[str, Any]] = field(default_factory=dict)
+
+
+class VarveFileSystem(AbstractFileSystem):
+    """Each call that writes is one commit to its namespace, however many files it has. So is a `with fs.transaction` block.
+
+    A folder exists while it holds a file. The options are a config's file, any of a Config's fields, and `workers`.
+    """
+
+    protocol = "varve"
+    transaction_type = FileSystemTransaction
+
+    def __init__(self, config: str | None = None, workers: int = 4, **options: Any) -> None:
+        super().__init__(**options)
+        given = {field.name: options[field.name] for field in fields(Config) if field.name in options}
+        self.client, self._workers = Client(replace(Config.load(config, given.get("endpoints", ())), **given)), workers
+        self._local = threading.local()
+
+    def to_dict(self, *, include_password: bool = True) -> dict[str, Any]:
+        """fsspec's own would leave out only an option that is named `password`."""
+        return {name: value for name, value in super().to_dict().items() if include_password or name != "secret_key"}
+
+    # Reading
+
+    def info(self, path: str, **_: Any) -> dict[str, Any]:
+        name = self._strip_protocol(path)
+        if not name:
+            return folder("")
+        if self._call and name in self._call.seen:
+            return self._call.seen[name]
+        at = self._locate(name)
+        if at.path:
+            with suppress(NoSuchFile):
+                return {**describe(at, self.client.stat(at)), "name": name}
+        if self._holds_files(at) or not at.path:
+            return folder(name)
+        raise NoSuchFile(f"there is nothing at {at}")
+
+    # fsspec's own three take any failure for "no", so a job would overwrite what it merely could not see.
+    def exists(self, path: str, **_: Any) -> bool:
+        return self._type(path) is not None
+
+    def isdir(self, path: str) -> bool:
+        return self._type(path) == "directory"
+
+    def isfile(self, path: str) -> bool:
+        return self._type(path) == "file"
+
+    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
+        name = self._strip_protocol(path)
+        entries = self._list(name, False) if name else [folder(namespace) for namespace in self.client.namespaces()]
+        if not entries and "/" in name:
+            entries = [self.info(name)]
+        return entries if detail else [entry["name"] for entry in entries]
+
+    def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **options: Any) -> Any:
+        name = self._strip_protocol(path)
+        if not name or maxdepth is not None and maxdepth < 1:
+            return super().find(path, maxdepth, withdirs, detail, **options)
+        found = {entry["name"]: entry for entry in self._list(name, recursive=maxdepth != 1)}
+        for inner in list(found) if withdirs else ():
+            while len(inner := inner.rpartition("/")[0]) >= len(name) and inner not in found:
+                found[inner] = folder(inner)
+        if not found:
+            with suppress(NoSuchFile):
+                found[name] = self.info(name)
+        deepest = name.count("/") + (maxdepth or float("inf"))
+        names = sorted(n for n, entry in found.items() if n.count("/") <= deepest and (withdirs or entry["type"] == "file"))
+        return {n: found[n] for n in names} if detail else names
+
+    def modified(self, path: str) -> datetime | None:
+        return self.client.stat(self._locate(path)).modified
+
+    def ukey(self, path: str) -> str:
+        return self.client.stat(self._locate(path)).etag
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+        return self.client.read(self._locate(path), start or 0, end)
+
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
+        if isinstance(path, str) and not recursive and not has_magic(path):
+            return self.cat_file(path, **options)
+        with self._bulk():
+            return super().cat(path, recursive, on_error, **options)
+
+    def get(self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
+        with self._bulk(callback) as call:
+            call.top = None if isinstance(lpath, list) else Path(make_path_posix(os.fspath(lpath)))
+            super().get(rpath, lpath, recursive, **options)
+
+    def get_file(self, rpath: str, lpath: Any, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **_: Any) -> None:
+        if (outfile := lpath if hasattr(lpath, "write") else outfile) is not None:
+            with self.client.open(self._locate(rpath)) as file:
+                return shutil.copyfileobj(file, outfile)
+        with self._bulk(callback) as call:
+            is_folder = (entry := self.info(rpath))["type"] == "directory"
+            if call.top is not None and call.top in Path(lpath).parents:
+                check_folder(Path(lpath) if is_folder else Path(lpath).parent, call.top)
+            if is_folder:
+                os.makedirs(lpath, exist_ok=True)
+            else:
+                call.downloads.append(Wanted(self._locate(rpath), entry["size"], Path(lpath)))
+
+    # Writing
+
+    def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
+        with self._bulk():
+            super().pipe(path, value, **options)
+
+    def pipe_file(self, path: str, value: Any, mode: str = "overwrite", callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
+        at = self._locate(path, write=True)
+        with self._bulk(callback) as call:
+            call.changes[at.with_path("")].append(_put(at, value, ABSENT if mode == "create" else None, options))
+
+    def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
+        with self._bulk(callback):
+            super().put(lpath, rpath, recursive, **options)
+
+    def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
+        os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
+        if not os.path.isdir(lpath):
+            self.pipe_file(rpath, Path(lpath), mode, callback, **options)
+
+    def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
+        with self._bulk():
+            super().copy(path1, path2, *arguments, **options)
+
+    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
+        # Only what was copied is deleted, so a file that arrives meanwhile stays.
+        if path1 != path2:
+            self.copy(path1, path2, recursive, maxdepth, on_error="raise", move=True)
+
+    def cp_file(self, path1: str, path2: str, move: bool = False, **_: Any) -> None:
+        with self._bulk() as call:
+            if self.info(path1)["type"] == "directory":
+                return
+            source, to = self._locate(path1, write=move), self._locate(path2, write=True)
+            changes = call.changes[to.with_path("")]
+            if source.host not in call.changing:
+                call.changing[source.host] = self.client._may_change(source)
+            if source.host == to.host or source.namespace == to.namespace and not (move or call.changing[source.host]):
+                changes.append(Copy(source.path, to.path, source_ref="" if source.host == to.host else source.ref, move=move))
+                return
+            # Namespaces share no blocks, and a branch has no version to copy from.
+            # The copy commits first, so a failure between the two commits loses nothing.
+            seen = self._locate(path1)
+            file, content = self.client.stat(seen), call.exits.enter_context(self.client.open(seen))
+            changes.append(Put(to.path, content, content_type=file.content_type, metadata=file.metadata))
+            if move:
+                call.changes[source.with_path("")].append(Delete(source.path, if_version=file.version or None))
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        if isinstance(path, str) and not recursive and not has_magic(path):
+            return self.rm_file(path)
+        with self._bulk() as call:
+            if isinstance(path, str) and maxdepth is None and not has_magic(path) and self._holds_files(self._locate(path)):
+                at = self._locate(path, write=True).as_folder()
+                return call.changes[at.with_path("")].append(Delete(at.path, recursive=True))
+            for name in self.expand_path(path, recursive, maxdepth) if path else ():
+                if not self.isdir(name):
+                    self.rm_file(name)
+
+    def rm_file(self, path: str) -> None:
+        at = self._locate(path, write=True)
+        with self._bulk() as call:
+            call.changes[at.with_path("")].append(Delete(at.path))
+
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
+        if mode == "rb":
+            return FileToRead(self, path, self._locate(path), **options)
+        if mode not in ("wb", "xb", "ab"):
+            raise NotImplementedError(f"a file cannot be opened with the mode {mode!r}")
+        at, version, old = self._locate(path, write=True), None, None
+        if mode != "wb":
+            with self.client.pinned(at) as pinned, suppress(NoSuchFile):
+                version = ABSENT
+                version, old = self.client.stat(pinned).version or None, self.client.open(pinned)
+        if old is not None and mode == "xb":
+            raise _Exists(f"{at} exists")
+
+        def publish(content: Any) -> None:
+            self._publish(at.with_path(""), [_put(at, content, version, options)])
+
+        file = FileToWrite(path, mode, publish, deferred=not autocommit and not at.ref)
+        if old is not None:
+            shutil.copyfileobj(old, file)
+        return file
+
+    # What they share
+
+    @property
+    def _call(self) -> _Call | None:
+        return getattr(self._local, "call", None)
+
+    @contextmanager
+    def _bulk(self, callback: Any = DEFAULT_CALLBACK) -> Iterator[_Call]:
+        """Within it, reads keep to one version, and writes and downloads wait for its end."""
+        if self._call is not None:
+            yield self._call
+            return
+
+        def progress(done: int, total: int) -> None:
+            callback.set_size(total)
+            callback.absolute_update(done)
+
+        with ExitStack() as exits:
+            call = self._local.call = _Call(exits)
+            try:
+                yield call
+            finally:
+                self._local.call = None
+            for to, changes in call.changes.items():
+                self._publish(to, changes, progress)
+            if call.downloads:
+                download(self.client._session, call.downloads, progress, self._workers)
+
+    def _publish(self, to: Address, changes: list[Change], progress: Progress | None = None) -> None:
+        try:
+            self.client.publish(to, changes, workers=self._workers, progress=progress)
+        except Conflict as conflict:
+            if any(isinstance(change, Put) and change.if_version == ABSENT for change in changes):
+                raise _Exists(str(conflict)) from None
+            raise
+
+    def _locate(self, path: str, write: bool = False) -> Address:
+        at = Address.parse(self._strip_protocol(path))
+        if self._intrans and not at.ref:
+            at = self.transaction.locate(at, write)
+        if write or self._call is None:
+            return at
+        top = at.with_path("")
+        if top not in self._call.pinned:
+            self._call.pinned[top] = Address.parse(self._call.exits.enter_context(self.client.pinned(top))).ref
+        return replace(at, ref=self._call.pinned[top])
+
+    def _list(self, name: str, recursive: bool) -> list[dict[str, Any]]:
+        files = self.client.ls(self._locate(name).as_folder(), recursive=recursive)
+        entries = [describe(Address.parse(name), file) for file in files]
+        if self._call is not None:
+            self._call.seen.update((entry["name"], entry) for entry in entries)
+        return entries
+
+    def _holds_files(self, at: Address) -> bool:
+        return next(self.client.ls(at.as_folder(), page_size=1), None) is not None
+
+    def _type(self, path: str) -> str | None:
+        try:
+            return str(self.info(path)["type"])
+        except NoSuchFile:
+            return None
+        except NotFound:
+            if "/" in self._strip_protocol(path):
+                raise  # The namespace or the version is missing, which says nothing of the file.
+            return None
+
+
+def _put(at: Address, content: Any, if_version: int | None, options: dict[str, Any]) -> Put:
+    return Put(
+        at.path, content, content_type=options.get("content_type", ""), metadata=options.get("metadata"), if_version=if_version
+    )

@@ -1,0 +1,176 @@
+"""Reading a file. A read stays on the same contents from its first byte to its last, whichever gateways serve it."""
+
+import io
+import os
+import re
+from collections.abc import Generator
+from dataclasses import dataclass, field, replace
+from http.client import HTTPResponse
+from typing import Any
+from urllib.parse import quote
+
+from ._gateways import Failure
+from ._publish import SMALL_BYTES
+from ._session import Session
+from ._sources import CHUNK_BYTES
+from .address import Address
+from .errors import Conflict, Invalid, NotFound, Unavailable
+from .records import File
+
+_CONTENT_RANGE = re.compile(r"bytes (\d+)-\d+/(\d+)")
+
+
+@dataclass(frozen=True)
+class Found:
+    """Where some contents were seen. Any number of threads or processes may read ranges of them."""
+
+    address: Address
+    etag: str
+    #: The caller named no version, and the address was pinned for it.
+    newest: bool
+    #: The SHA-256, in hexadecimal, and the size of each block, if the file was looked up.
+    blocks: tuple[tuple[str, int], ...] = field(default=(), repr=False)
+
+
+def look_up(session: Session, address: Address) -> tuple[File, Found]:
+    reply = session.query(address.namespace, "Stat", {"namespace": address.namespace, "ref": address.ref, "path": address.path})
+    file = File._decode(reply["file"])
+    blocks = tuple((block["sha256"], int(block["size"])) for block in reply["blocks"])
+    return file, Found(address.pin(int(reply["at"])), file.etag, not address.ref, blocks)
+
+
+class Download:
+    """The bytes from `start` up to `end`, which are clipped to the file. A negative start counts from its end."""
+
+    def __init__(self, session: Session, what: Address | Found, start: int = 0, end: int | None = None) -> None:
+        self._session, self._start, self._end = session, start, end
+        self._found = what if isinstance(what, Found) else Found(what, "", False)
+
+    def chunks(self, expected_bytes: int = 0) -> Generator[bytes, None, None]:
+        large = (expected_bytes if self._end is None else self._end - self._start) > SMALL_BYTES
+        attempts = self._session.attempts(None if large else self._found.address.namespace)
+        while self._end is None or self._start < self._end:
+            try:
+                for chunk in self._attempt(attempts.next()):
+                    attempts.progressed()
+                    yield chunk
+                attempts.record(None)
+                return
+            except Failure as failure:
+                attempts.record(failure)
+                if failure.status == 416:
+                    return
+                try:
+                    if not failure.passing:
+                        self._look_elsewhere(failure)
+                    else:
+                        attempts.wait(failure)
+                except Failure as last:
+                    raise last.unapplied() from None
+
+    def _look_elsewhere(self, failure: Failure) -> None:
+        """One who asked for no version should hear of no expired one: the newest may well have the same contents."""
+        found = self._found
+        if not found.newest or not isinstance(failure.error, NotFound | Conflict):
+            raise failure
+        if not found.address.ref:
+            raise Unavailable(f"{found.address} was replaced, and its version expired, while it was being read; read it again")
+        self._found = replace(found, address=replace(found.address, ref=""))
+
+    def _attempt(self, url: str) -> Generator[bytes, None, None]:
+        address = self._found.address
+        with self._session.transport.exchange(url, address.namespace) as exchange:
+            exchange.start("GET", f"/v1/files/{address.host}/{_escape(address.path)}", self._headers())
+            response = exchange.reply()
+            left = self._accept(url, response)
+            while left:
+                with exchange.guard():
+                    chunk = response.read(CHUNK_BYTES)
+                if not chunk:
+                    # A gateway that fails in the middle of a body cannot say why, but the next one can.
+                    raise Failure.silence(url, "its reply broke off")
+                self._start, left = self._start + len(chunk), left - len(chunk)
+                yield chunk
+
+    def _headers(self) -> dict[str, str]:
+        headers = {"If-Match": f'"{self._found.etag}"'} if self._found.etag else {}
+        if self._start < 0:
+            headers["Range"] = f"bytes={self._start}"
+        elif self._start or self._end is not None:
+            headers["Range"] = f"bytes={self._start}-{'' if self._end is None else self._end - 1}"
+        return headers
+
+    def _accept(self, url: str, response: HTTPResponse) -> int:
+        """Checks that the reply announces the very bytes that were asked for, and returns how many they are."""
+        at, etag = response.getheader("Varve-At", ""), response.getheader("Etag", "").strip('"')
+        if not at.isdecimal() or not etag or response.length is None or self._found.etag not in ("", etag):
+            raise Failure.silence(url, "its reply lacks the headers of the file")
+        part = _CONTENT_RANGE.fullmatch(response.getheader("Content-Range", ""))
+        offset, size = map(int, part.groups()) if part else (0, response.length)
+        start, end, _ = slice(self._start, self._end).indices(size)
+        if (offset, response.length) != (start, end - start):
+            raise Failure.silence(url, "it sent another range than was asked for")
+        self._start, self._end = start, end
+        if not self._found.etag:
+            self._found = Found(self._found.address.pin(int(at)), etag, not self._found.address.ref)
+        return end - start
+
+
+def _escape(path: str) -> str:
+    try:
+        return quote(path)
+    except UnicodeEncodeError:
+        raise Invalid(f"{path!r} is not UTF-8") from None
+
+
+class Reader(io.RawIOBase):
+    """A file as it was when it was opened. It streams from its position, and a seek starts another request."""
+
+    def __init__(self, session: Session, address: Address) -> None:
+        self._session, self._position, self._pid = session, 0, os.getpid()
+        self._chunks: Generator[bytes, None, None] | None = None
+        self._rest = memoryview(b"")
+        self.file, self._found = look_up(session, address)
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._position
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        position = offset + (0, self._position, self.file.size)[whence]
+        if position < 0:
+            raise Invalid(f"cannot seek to {position}")
+        if position != self._position:
+            self._hang_up()
+        self._position = position
+        return position
+
+    def readinto(self, buffer: Any) -> int:
+        if self.closed:
+            raise Invalid("the file is closed")
+        if self._pid != os.getpid():
+            self._hang_up()
+        if not self._rest:
+            # It is put back only if it has not failed, or the next read would take its end for the file's.
+            chunks = self._chunks or Download(self._session, self._found, self._position, self.file.size).chunks()
+            self._chunks = None
+            self._rest, self._chunks = memoryview(next(chunks, b"")), chunks
+        into = memoryview(buffer).cast("B")
+        count = min(len(into), len(self._rest))
+        into[:count], self._rest = self._rest[:count], self._rest[count:]
+        self._position += count
+        return count
+
+    def close(self) -> None:
+        self._hang_up()
+        super().close()
+
+    def _hang_up(self) -> None:
+        if self._chunks is not None:
+            self._chunks.close()
+        self._chunks, self._rest, self._pid = None, memoryview(b""), os.getpid()

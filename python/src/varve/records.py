@@ -1,0 +1,120 @@
+"""What the cluster answers with. Times are by a wall clock, for people, and decide nothing."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+from datetime import datetime, timezone
+from typing import Any, TypeVar
+
+R = TypeVar("R", bound="_Record")
+
+
+@dataclass(frozen=True)
+class _Record:
+    @classmethod
+    def _decode(cls: type[R], message: Mapping[str, Any]) -> R:
+        """Takes the fields of the same names from JSON, in which 64-bit numbers are strings."""
+        values: dict[str, Any] = {}
+        for field in fields(cls):
+            if field.type == datetime | None:
+                unix_ms = int(message.get(field.name + "_unix_ms", message.get("unix_ms", 0)))
+                values[field.name] = datetime.fromtimestamp(unix_ms / 1000, timezone.utc) if unix_ms else None
+            else:
+                values[field.name] = int(message[field.name]) if field.type is int else message[field.name]
+        return cls(**values)
+
+
+@dataclass(frozen=True)
+class Outcome(_Record):
+    """The answer to a write that was applied."""
+
+    #: The version that was made, or that a snapshot names. A write into a transaction makes none.
+    version: int
+    #: An earlier request with the same idempotency key made the version.
+    replayed: bool
+
+
+@dataclass(frozen=True)
+class File(_Record):
+    """A file. In a listing it may be a folder, which has only a path that ends in "/"."""
+
+    path: str
+    size: int
+    #: The version that last wrote the path, and 0 for what a transaction has written itself.
+    version: int
+    content_type: str
+    modified: datetime | None
+    #: Listings leave out the etag, and the metadata unless it is asked for. Equal etags mean equal contents.
+    metadata: Mapping[str, str]
+    etag: str
+
+    @property
+    def is_folder(self) -> bool:
+        return self.path.endswith("/")
+
+
+@dataclass(frozen=True)
+class Namespace(_Record):
+    name: str
+    #: Every version from the oldest to the head is retained.
+    oldest: int
+    head: int
+    #: Files and their bytes at the head.
+    files: int
+    bytes: int
+    staged_bytes: int
+    transactions: int
+    branches: int
+    public: bool
+
+
+@dataclass(frozen=True)
+class Snapshot(_Record):
+    """A name that means one version for ever."""
+
+    name: str
+    version: int
+    created: datetime | None
+
+
+@dataclass(frozen=True)
+class Branch(_Record):
+    """A transaction that has a name and does not expire. It has no history of its own."""
+
+    name: str
+    base: int
+    #: How many paths it has written or deleted.
+    changes: int
+    began: datetime | None
+    author: str
+
+
+@dataclass(frozen=True)
+class Usage:
+    """The sum of some files, and of those in each folder among them."""
+
+    files: int
+    bytes: int
+    folders: Mapping[str, "Usage"]
+
+
+@dataclass(frozen=True)
+class LogEntry(_Record):
+    version: int
+    time: datetime | None
+    message: str
+    author: str
+    #: The name of the key that made the commit. Unlike the author, it cannot be chosen.
+    committer: str
+    #: How many paths the commit changed.
+    changes: int
+    #: In a file's log: "written" or "deleted".
+    action: str
+
+
+@dataclass(frozen=True)
+class Difference(_Record):
+    path: str
+    #: "added", "deleted" or "modified".
+    kind: str
+    size_before: int
+    size_after: int

@@ -1,0 +1,177 @@
+"""Transactions. All of one's state is in the namespace's log, so any number of processes may write into it."""
+
+import os
+import threading
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, Literal
+
+from ._session import Message
+from .address import Address
+from .changes import Change, Content, Put
+from .errors import Conflict, Denied, Invalid, NotFound, Overloaded, Unavailable, Unknown, VarveError
+from .records import Outcome
+from .transfers import Progress
+
+if TYPE_CHECKING:
+    from .client import Client
+
+#: Who wins on a path that another commit has changed since the base. With "" that is a Conflict.
+OnConflict = Literal["", "ours", "theirs"]
+
+# Within the shortest time for which a transaction may idle.
+_SOONEST_RENEWAL = 0.25
+
+
+class Transaction:
+    """Reads its own writes over its base, and commits them at once. It can be pickled, to be handed to a worker.
+
+    A `with` block keeps it alive, and commits it at the end, or aborts it on an exception. A Conflict leaves it open.
+    A branch is one too, which only `abort` deletes.
+    """
+
+    def __init__(
+        self,
+        client: "Client",
+        address: Address,
+        base: int | None = None,
+        options: Message | None = None,
+        on_conflict: OnConflict = "",
+    ) -> None:
+        if not (address.in_transaction or address.named):
+            raise Invalid(f"{address} is in neither a transaction nor a branch")
+        self._on_conflict = on_conflict
+        self._client, self._address, self._options = client, address.with_path(""), options or {}
+        self.namespace, self.ref = address.namespace, address.ref
+        #: The version that it began at, if it was begun through this handle.
+        self.base = base
+        #: Once it has committed: its version, and whether an earlier commit with the same key made that.
+        self.version: int | None = None
+        self.replayed = False
+        self._ended, self._pid = threading.Event(), os.getpid()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Transaction, (self._client, self._address, self.base, self._options, self._on_conflict)
+
+    def __repr__(self) -> str:
+        return f"<Transaction {self._address}>"
+
+    @contextmanager
+    def _kept_alive(self) -> Iterator[None]:
+        """A `with` block that ends nothing."""
+        try:
+            self.__enter__()
+            yield
+        finally:
+            self._ended.set()
+
+    def __enter__(self) -> "Transaction":
+        self._pid = os.getpid()
+        if self._address.in_transaction:
+            threading.Thread(target=self._keep_alive, name=f"varve {self.ref}", daemon=True).start()
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        # A forked child that leaves the block must not end its parent's transaction.
+        if self._pid != os.getpid() or self._ended.is_set():
+            return
+        try:
+            if kind is None:
+                self.commit()
+            else:
+                self.abandon()
+        except (Conflict, Unknown, Unavailable, Overloaded):
+            raise  # It stays open for its time to live, so that commit() can be called again.
+        except VarveError:
+            self.abandon()
+            raise
+        finally:
+            self._ended.set()
+
+    def url(self, path: str = "") -> str:
+        """Returns the address of a path in the transaction, for fsspec, the command line or a Client."""
+        return str(self._address.with_path(path))
+
+    def put(
+        self,
+        path: str,
+        content: Content,
+        *,
+        content_type: str = "",
+        metadata: Mapping[str, str] | None = None,
+        if_version: int | None = None,
+    ) -> None:
+        self.publish([Put(path, content, content_type=content_type, metadata=metadata, if_version=if_version)])
+
+    def publish(self, changes: Iterable[Change], *, progress: Progress | None = None) -> None:
+        """Writes several changes. Up to 1,000 are one atomic write."""
+        self._client.publish(self._address, changes, progress=progress)
+
+    def upload(
+        self, local: str | os.PathLike[str], path: str = "", *, workers: int = 4, progress: Progress | None = None
+    ) -> None:
+        self._client.upload(local, self.url(path), workers=workers, progress=progress)
+
+    def delete(self, path: str, *, recursive: bool = False) -> None:
+        self._client.delete(self.url(path), recursive=recursive)
+
+    def read(self, path: str, start: int = 0, end: int | None = None) -> bytes:
+        return self._client.read(self.url(path), start, end)
+
+    def commit(self, *, on_conflict: OnConflict = "") -> Outcome:
+        """Makes one version, and is safe to repeat. The first committer wins on each path.
+
+        The loser gets a Conflict with the `paths`, and stays open: write those again, or choose a side. "ours" makes them
+        what the transaction sees there, unless it wrote one on a condition, and "theirs" leaves them as they are now.
+        """
+        request = {**self._request(), "on_conflict": on_conflict or self._on_conflict}
+        advice = f"commit {self.url()} again: a transaction commits at most once"
+        try:
+            outcome = Outcome._decode(
+                self._client._session.write(
+                    self.namespace,
+                    "CommitTransaction",
+                    lambda id: {**request, "options": {**self._options, "request_id": id}},
+                    advice,
+                )
+            )
+        except Conflict as conflict:
+            conflict.transaction = self.url()
+            raise
+        self.version, self.replayed = outcome.version, outcome.replayed
+        self._ended.set()
+        return outcome
+
+    def abort(self) -> None:
+        """Ends the transaction, and is safe to repeat. One that has committed is a Conflict."""
+        self._ended.set()
+        session, advice = self._client._session, "it is safe to abort it again"
+        if self._address.in_transaction:
+            session.change(self.namespace, "AbortTransaction", self._request(), advice)
+        else:
+            # A branch's name can be given again, so a late copy of this request must do nothing.
+            session.write(self.namespace, "AbortTransaction", lambda id: {**self._request(), "request_id": id}, advice)
+
+    def abandon(self) -> None:
+        """Aborts it if that can be done. Otherwise it expires. A branch stays."""
+        if self._address.in_transaction:
+            with suppress(VarveError):
+                self.abort()
+
+    def renew(self) -> float:
+        """Starts its idle time afresh, as every use does, and returns for how many seconds it may idle."""
+        return int(self._client._session.query(self.namespace, "RenewTransaction", self._request())["ttl_ms"]) / 1000
+
+    def _request(self) -> Message:
+        return {"namespace": self.namespace, "transaction": self.ref}
+
+    def _keep_alive(self) -> None:
+        pause = _SOONEST_RENEWAL
+        while not self._ended.wait(pause):
+            try:
+                pause = max(_SOONEST_RENEWAL, self.renew() / 4)
+            except (NotFound, Invalid, Denied):
+                return
+            except VarveError:
+                pause = _SOONEST_RENEWAL

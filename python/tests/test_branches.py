@@ -1,0 +1,76 @@
+import fsspec
+import pytest
+
+import varve
+from varve import Delete, Put, Usage
+
+
+def contents(client, address):
+    return {file.path: client.read(f"{address}/{file.path}") for file in client.ls(address, recursive=True)}
+
+
+def test_a_branch_is_written_read_compared_and_merged(client, ns):
+    client.put(f"{ns}/a", b"1")
+    client.put(f"{ns}/a", b"2")
+    branch = client.create_branch(f"{ns}@v1", "fix", author="ada")
+    assert client.read(f"{ns}@fix/a") == b"1"
+    client.put(f"{ns}@fix/a", b"3")
+    with pytest.raises(ZeroDivisionError), branch:
+        branch.put("b", b"4")
+        raise ZeroDivisionError
+    assert [(b.name, b.base, b.changes, b.author) for b in client.branches(ns)] == [("fix", 1, 2, "ada")]
+    assert [(d.path, d.kind) for d in client.diff(f"{ns}@fix")] == [("a", "modified"), ("b", "added")]
+    with pytest.raises(varve.Invalid, match="no history"):
+        list(client.log(f"{ns}@fix"))
+    with pytest.raises(varve.Conflict) as lost:
+        client.merge_branch(f"{ns}@fix")
+    assert lost.value.paths == {"a": 2}
+    assert client.merge_branch(f"{ns}@fix", on_conflict="theirs").version == 3
+    assert (contents(client, ns), next(client.log(ns)).message) == ({"a": b"2", "b": b"4"}, "merge fix")
+    client.delete_branch(f"{ns}@fix")
+    client.create_branch(ns, "fix")
+    client.delete_branch(f"{ns}@fix")
+    assert client.branches(ns) == []
+
+
+def test_fsspec_works_on_a_branch_and_chooses_a_side(client, ns):
+    fs = fsspec.filesystem("varve", skip_instance_cache=True)
+    fs.pipe(f"{ns}/a", b"1")
+    client.create_branch(ns, "fix")
+    with fs.open(f"varve://{ns}@fix/d/b", "wb") as file:
+        file.write(b"2")
+    fs.mv(f"{ns}@fix/a", f"{ns}@fix/d/a")
+    fs.cp(f"{ns}@fix/d/b", f"{ns}/picked")
+    assert fs.cat(f"{ns}@fix/d/*") == {f"{ns}@fix/d/a": b"1", f"{ns}@fix/d/b": b"2"}
+    assert contents(client, ns) == {"a": b"1", "picked": b"2"}
+    with fs.transaction as txn:
+        txn.on_conflict = "ours"
+        fs.pipe(f"{ns}/a", b"ours")
+        client.put(f"{ns}/a", b"theirs")
+    with pytest.raises(varve.Conflict) as lost, fs.transaction:
+        fs.pipe({f"{ns}/picked": b"ours", f"{ns}/new": b"ours"})
+        client.put(f"{ns}/picked", b"theirs")
+    client.join(lost.value.transaction).commit(on_conflict="theirs")
+    assert contents(client, ns) == {"a": b"ours", "new": b"ours", "picked": b"theirs"}
+
+
+def test_revert_undoes_one_commit_unless_later_ones_have_changed_it(client, ns):
+    client.publish(ns, [Put("a", b"old"), Put("b", b"gone")])
+    client.publish(ns, [Put("a", b"new"), Delete("b"), Put("c", b"added")])
+    client.put(f"{ns}/a", b"newer")
+    client.put(f"{ns}/d", b"apart")
+    with pytest.raises(varve.Conflict) as lost:
+        client.revert(f"{ns}@v2")
+    assert lost.value.paths == {"a": 3}
+    client.revert(f"{ns}@~1")
+    assert [client.revert(f"{ns}@v2", key="k").replayed for _ in range(2)] == [False, True]
+    assert contents(client, ns) == {"a": b"old", "b": b"gone", "d": b"apart"}
+    with pytest.raises(varve.NotFound):
+        client.revert(f"{ns}@v4/a")
+
+
+def test_du_adds_up_folders(client, ns):
+    client.publish(ns, [Put("a/1", b"x"), Put("a/b/2", b"xx"), Put("a.txt", b"xxxx")])
+    assert client.du(ns) == Usage(3, 7, {"a/": Usage(2, 3, {})})
+    assert client.du(f"{ns}/a") == Usage(2, 3, {"a/b/": Usage(1, 2, {})})
+    assert client.du(f"{ns}/a.txt") == Usage(1, 4, {})

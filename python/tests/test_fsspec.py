@@ -1,0 +1,195 @@
+import os
+import pickle
+import posixpath
+
+import fsspec
+import pandas
+import pytest
+import xarray
+from conftest import new_namespace
+from fsspec.callbacks import Callback
+from fsspec.tests import abstract
+from proxy import refuse
+
+import varve
+
+
+class Fixtures(abstract.AbstractFixtures):
+    @pytest.fixture(scope="class")
+    @classmethod
+    def fs(cls):
+        return fsspec.filesystem("varve")
+
+    @pytest.fixture(scope="class")
+    @classmethod
+    def fs_path(cls, client):
+        return new_namespace(client)
+
+    @pytest.fixture
+    def fs_join(self):
+        return posixpath.join
+
+    @pytest.fixture
+    def supports_empty_directories(self):
+        return False
+
+
+class TestCopy(abstract.AbstractCopyTests, Fixtures):
+    pass
+
+
+class TestGet(abstract.AbstractGetTests, Fixtures):
+    pass
+
+
+class TestPut(abstract.AbstractPutTests, Fixtures):
+    pass
+
+
+class TestPipe(abstract.AbstractPipeTests, Fixtures):
+    pass
+
+
+class TestOpen(abstract.AbstractOpenTests, Fixtures):
+    pass
+
+
+@pytest.fixture
+def fs():
+    return fsspec.filesystem("varve")
+
+
+def test_a_transaction_is_one_commit_and_reads_its_own_writes(client, fs, ns):
+    fs.pipe({f"{ns}/old": b"old", f"{ns}/moving": b"moving"})
+    with fs.transaction as txn:
+        txn.message = "all at once"
+        with fsspec.open(f"varve://{ns}/a", "w") as file:
+            file.write("a")
+        fs.open(f"{ns}/left-open", "wb").write(b"b")
+        fs.rm(f"{ns}/old")
+        fs.mv(f"{ns}/moving", f"{ns}/d/moved")
+        assert fs.cat(f"{ns}/**/[am]*") == {f"{ns}/a": b"a", f"{ns}/d/moved": b"moving"}
+        assert client.namespace(ns).head == 1
+    assert (txn.version, next(client.log(ns)).message) == (2, "all at once")
+    assert fs.find(ns) == [f"{ns}/a", f"{ns}/d/moved", f"{ns}/left-open"]
+
+
+def test_a_transaction_that_fails_commits_nothing(client, fs, ns):
+    other = new_namespace(client)
+    fs.pipe({f"{ns}/count": b"1", f"{other}/input": b"input"})
+    with pytest.raises(varve.Invalid, match="one namespace"), fs.transaction:
+        fs.pipe(f"{ns}/a", fs.cat(f"{other}/input"))
+        fs.pipe(f"{other}/b", b"")
+    with pytest.raises(varve.Conflict) as lost, fs.transaction:
+        seen = fs.cat(f"{ns}/count")
+        client.put(f"{ns}/count", b"2")
+        fs.pipe(f"{ns}/count", seen + b"+1")
+    client.join(lost.value.transaction).abort()
+    fs.touch(f"{ns}/after")
+    assert [file.path for file in client.ls(ns)] == ["after", "count"]
+    assert client.namespace(ns).transactions == client.namespace(other).transactions == 0
+
+
+def test_each_bulk_call_is_one_commit(client, fs, ns, tmp_path):
+    for name in "abc":
+        (tmp_path / name).write_bytes(bytes(100))
+    fs.put(f"{tmp_path}/", f"{ns}/1", recursive=True, callback=(callback := Callback()))
+    fs.cp(f"{ns}/1", f"{ns}/2", recursive=True)
+    fs.mv(f"{ns}/2", f"{ns}/3", recursive=True)
+    fs.rm(f"{ns}/1", recursive=True)
+    fs.rm(f"{ns}/3/[ab]")
+    fs.cp(f"{ns}@v1/1/a", f"{ns}/back")
+    assert [entry.changes for entry in client.log(ns)] == [1, 2, 3, 6, 3, 3]
+    assert (fs.find(ns), callback.value, callback.size) == ([f"{ns}/3/c", f"{ns}/back"], 300, 300)
+
+
+def test_a_folder_is_removed_only_if_that_is_asked_for(fs, ns):
+    fs.pipe(f"{ns}/d/a", b"")
+    for path in (f"{ns}/d", f"{ns}/missing"):
+        with pytest.raises(FileNotFoundError):
+            fs.rm(path)
+    with pytest.raises(FileNotFoundError):
+        fs.rm(f"{ns}/missing", recursive=True)
+    assert fs.ls(f"{ns}/d", detail=False) == fs.ls(f"{ns}/d/a", detail=False) == [f"{ns}/d/a"]
+
+
+def test_files_move_between_namespaces(client, fs, ns):
+    other, data = new_namespace(client), os.urandom(2 << 20)
+    fs.pipe(f"{ns}/d/a", data, metadata={"lab": "12"})
+    fs.mv(f"{ns}/d", f"{other}/e", recursive=True)
+    assert (fs.find(ns), fs.cat(f"{other}/e/a"), client.stat(f"{other}/e/a").metadata) == ([], data, {"lab": "12"})
+
+
+def test_an_open_file_keeps_its_contents_even_in_a_worker(fs, ns):
+    fs.pipe(f"{ns}/a", b"0123456789")
+    with fs.open(f"{ns}/a", block_size=2) as file:
+        assert file.read(1) == b"0"
+        fs.pipe(f"{ns}/a", b"other")
+        assert pickle.loads(pickle.dumps(file)).read() == file.read() == b"123456789"
+
+
+def test_a_description_leaves_the_secret_out_if_asked():
+    fs = fsspec.filesystem("varve", endpoints=["a:1"], access_key="key", secret_key="hidden")
+    assert "hidden" in fs.to_json()
+    assert "hidden" not in fs.to_json(include_password=False)
+
+
+def test_half_a_file_is_not_published(fs, ns):
+    with pytest.raises(ZeroDivisionError), fs.open(f"{ns}/a", "wb") as file:
+        file.write(b"half")
+        raise ZeroDivisionError
+    assert not fs.exists(f"{ns}/a")
+
+
+@pytest.mark.parametrize(("mode", "error"), [("xb", FileExistsError), ("ab", varve.Conflict)])
+def test_of_two_who_create_or_append_one_wins(fs, ns, mode, error):
+    if mode == "ab":
+        fs.pipe(f"{ns}/a", b"start,")
+    with pytest.raises(error), fs.open(f"{ns}/a", mode) as loser, fs.open(f"{ns}/a", mode) as winner:
+        loser.write(b"loser")
+        winner.write(b"winner")
+    assert fs.cat(f"{ns}/a") == (b"start,winner" if mode == "ab" else b"winner")
+
+
+def test_what_cannot_be_seen_is_not_said_to_be_absent(proxy, ns):
+    fs = fsspec.filesystem("varve", endpoints=[proxy.url], retry_budget=0.01)
+    with pytest.raises(varve.NotFound):
+        fs.exists(f"{ns}@v9/a")
+    proxy.always.update(Stat=refuse("unavailable"), List=refuse("unavailable"))
+    for question in (fs.exists, fs.isdir, fs.isfile, fs.find, fs.glob, lambda path: list(fs.walk(path))):
+        with pytest.raises(varve.Unavailable):
+            question(f"{ns}/a")
+
+
+def test_a_compressed_file_is_published(fs, ns):
+    with fs.open(f"{ns}/a.gz", "wb", compression="gzip") as file:
+        file.write(b"text")
+    with fs.open(f"{ns}/a.gz", compression="gzip") as file:
+        assert file.read() == b"text"
+
+
+def test_pandas_writes_single_files(client, ns):
+    table = pandas.DataFrame({"a": [1, 2]})
+    table.to_csv(f"varve://{ns}/a.csv.gz", index=False)
+    table.to_parquet(f"varve://{ns}/a.parquet", storage_options=client.storage_options)
+    assert pandas.read_csv(f"varve://{ns}@v1/a.csv.gz").equals(table)
+    assert pandas.read_parquet(f"varve://{ns}@v2/a.parquet").equals(table)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_a_zarr_store_is_replaced_at_once_and_its_snapshot_stays(client, ns):
+    old, new = xarray.Dataset({"a": ("x", [1, 2]), "gone": ("x", [3, 4])}), xarray.Dataset({"a": ("x", [5, 6, 7])})
+    for dataset in (old, new):
+        with varve.transaction(ns) as txn:
+            dataset.to_zarr(txn.url("2027/cube.zarr"), mode="w")
+    client.create_snapshot(f"{ns}@v1", "paper")
+    assert xarray.open_zarr(f"varve://{ns}@paper/2027/cube.zarr").equals(old)
+    assert xarray.open_zarr(f"varve://{ns}/2027/cube.zarr").equals(new)
+    assert txn.version == 2 and not list(client.ls(f"{ns}/2027/cube.zarr/gone/"))
+
+
+def test_a_url_may_count_back(client, ns):
+    for text in (b"1", b"2"):
+        client.put(f"{ns}/a", text)
+    with fsspec.open(f"varve://{ns}@~1/a") as file:
+        assert file.read() == b"1"

@@ -1,0 +1,81 @@
+#!/bin/bash
+# Runs a cluster on separate machines, and plays workloads against it (docs/scale.md). Every machine runs the same command
+# with its own index, and does its own part of it.
+#
+#   fleet.sh HOSTS INDEX start [FLAG…]         a new cluster, once all have stopped. It deletes what was stored. Flags go to `varve serve`
+#   fleet.sh HOSTS INDEX restart [FLAG…]       starts this node again on its disk
+#   fleet.sh HOSTS INDEX stop
+#   fleet.sh HOSTS INDEX load NAME ARGUMENT…   `varve-lab load`, shared among the generators; each reports in NAME.json
+#   fleet.sh HOSTS INDEX check NAME ARGUMENT…  `varve-lab check`, on the checker
+#   fleet.sh HOSTS INDEX varve ARGUMENT…       any command, on the first generator
+#
+# HOSTS has a line for each machine: its name, its zone, and its roles as for `varve serve`, or `load`, `check` or `none`.
+# INDEX counts the lines from 0. VARVE_TOKEN is the cluster's secret. FLEET_DATA and FLEET_LOGS are folders, and FLEET_BIN has the programs.
+set -eu
+hosts=$1 index=$2 verb=$3
+shift 3
+bin=${FLEET_BIN:-bin} data=${FLEET_DATA:?} logs=${FLEET_LOGS:?} port=${FLEET_PORT:-9400}
+read -r name zone roles < <(sed -n "$((index + 1))p" "$hosts")
+export VARVE_CONFIG=$data/cluster.json
+
+having() { awk -v role="$1" '$3 ~ role { print $1 }' "$hosts"; }
+addresses() { sed "s/\$/:$port/" | paste -sd,; }
+servers='gateway|store|meta'
+
+stop() {
+	if [ -f "$data/pid" ] && [ "$(cat "/proc/$(cat "$data/pid")/comm" 2>/dev/null)" = varve ]; then
+		kill -9 "$(cat "$data/pid")"
+		sleep 1
+	fi
+	rm -f "$data/pid"
+}
+
+# Expiry, collection and re-coding have the timers of `varve dev`, so that they fall within a run.
+serve() {
+	"$bin/varve" serve --dir "$data/node" --listen "0.0.0.0:$port" --advertise "$name:$port" --name "$name" --zone "$zone" --roles "$roles" \
+		--join "$(having meta | head -3 | addresses)" --down-after 3s --lease-life 10s --txn-ttl 10s --trash-for 3s --repair-after 90s \
+		--replace-after 5s --recode-after 10s --reserve-bytes 64MiB "$@" >>"$logs/log" 2>&1 </dev/null &
+	echo $! >"$data/pid"
+}
+
+within_five_minutes() {
+	for _ in $(seq 300); do
+		"$@" >/dev/null 2>&1 && return
+		sleep 1
+	done
+	"$@"
+}
+
+all_up() { "$bin/varve" status --json | grep -Eq "\"nodes_up\": ?$(having "$servers" | wc -l)\b"; }
+
+case $verb:$roles in
+*:none | stop:*) stop ;;
+start:load | start:check)
+	rm -f "$VARVE_CONFIG"
+	if [ "$name" = "$(having load | head -1)" ]; then
+		within_five_minutes "$bin/varve" init "$(having meta | head -1 | addresses)"
+	fi
+	within_five_minutes "$bin/varve" config "$VARVE_CONFIG" --endpoint "$(having gateway | addresses)"
+	within_five_minutes all_up
+	;;
+start:*)
+	rm -rf "$data/node" "$logs/log"
+	serve "$@"
+	;;
+restart:load | restart:check) ;;
+restart:*)
+	stop
+	serve "$@"
+	;;
+load:load)
+	part=$(having load | grep -nxF "$name" | cut -d: -f1)/$(having load | wc -l)
+	"$bin/varve-lab" load "${@:2}" --config "$VARVE_CONFIG" --part "$part" --json >"$logs/$1.json" 2>"$logs/$1.log"
+	;;
+check:check) "$bin/varve-lab" check "${@:2}" --config "$VARVE_CONFIG" --out "$logs/$1" >"$logs/$1.log" 2>&1 ;;
+varve:load) [ "$name" != "$(having load | head -1)" ] || "$bin/varve" "$@" ;;
+load:* | check:* | varve:*) ;;
+*)
+	echo "there is no command $verb" >&2
+	exit 2
+	;;
+esac
