@@ -16,7 +16,8 @@ import (
 const parallelHashes = 8
 
 // WithBlocks tells a source the hashes of its blocks, so that PublishOptions.SkipKnown need not read it for them.
-// They are taken on trust. If they are not cut at the namespace's block size, the whole file is uploaded.
+// Those of skipped blocks are taken on trust, and what is sent must match the others.
+// If they are not cut at the namespace's block size, the whole file is uploaded.
 func (s Source) WithBlocks(blocks []Block) Source { s.blocks = orEmpty(blocks); return s }
 
 // Blocks reads a source, and returns the hashes and sizes that a namespace with this block size would

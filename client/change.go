@@ -16,6 +16,8 @@ type Source struct {
 	once bool
 	// blocks is nil unless the hashes are known.
 	blocks []Block
+	// rechecked is set if its bytes may change under the reader.
+	rechecked bool
 }
 
 // Bytes is a source in memory. It must not change until the publish returns.

@@ -88,11 +88,17 @@ func (c *Client) Rollback(ctx context.Context, namespace, ref string, options Pu
 // publish sends one request, in the form that suits its size, to a namespace or a transaction.
 func (c *Client) publish(ctx context.Context, to Address, changes []Change, options PublishOptions) (outcome Outcome, err error) {
 	fileBytes, bodyBytes, once := measure(changes)
+	if options.SkipKnown || slices.ContainsFunc(changes, func(change Change) bool { return change.source.rechecked }) {
+		changes = slices.Clone(changes) // Their sources get blocks.
+	}
 	var known skips
 	if options.SkipKnown && !once {
 		if known, err = c.findKnown(ctx, to, changes, options.Protection); err != nil {
 			return Outcome{}, err
 		}
+	}
+	if err := c.hashUnread(ctx, to, changes); err != nil {
+		return Outcome{}, err
 	}
 	if fileBytes < 0 || once || bodyBytes > smallBytes || len(known) > 0 {
 		u := &upload{client: c, to: to, changes: changes, options: options, fileBytes: fileBytes, known: known}
@@ -219,7 +225,7 @@ func appendSource(body []byte, source Source) ([]byte, error) {
 	// One byte more than is due shows whether the source has grown.
 	start, size := len(body), int(source.size)
 	body = slices.Grow(body, size+1)
-	n, err := fill(r, body[start:start+size+1])
+	n, err := fill(heldTo(source.blocks, r), body[start:start+size+1])
 	if err != nil {
 		return nil, err
 	}

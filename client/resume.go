@@ -120,13 +120,11 @@ func (r *resumption) findMissing(ctx context.Context, namespace string, changes 
 	if err != nil {
 		return nil, err
 	}
+	noteBlocks(changes, hashed)
 	var blocks []*Block
 	var puts []Change
 	seen := map[string]bool{}
 	for i := range changes {
-		if hashed[i] != nil {
-			changes[i].source.blocks = hashed[i]
-		}
 		var offset int64
 		for _, b := range hashed[i] {
 			if !seen[b.SHA256] {

@@ -39,6 +39,7 @@ func (s *Source) worthSkipping() bool {
 }
 
 // findKnown asks which of the files' blocks the namespace has. That is a hint, which the commit checks (rule 4).
+// Each change that it hashes gets its blocks.
 func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, protection string) (skips, error) {
 	if !slices.ContainsFunc(changes, func(change Change) bool { return change.source.worthSkipping() }) {
 		return nil, nil
@@ -55,6 +56,7 @@ func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, pr
 	if err != nil {
 		return nil, err
 	}
+	noteBlocks(changes, hashed)
 	var all []*Block
 	for _, blocks := range hashed {
 		for i := range blocks {
@@ -70,7 +72,7 @@ func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, pr
 			known[i] = blocks
 		}
 	}
-	return known, nil
+	return known, recheckSkipped(ctx, changes, known)
 }
 
 // hashSources returns each change's blocks, or none where skipping is not worth it.
@@ -154,12 +156,12 @@ func (b *uploadBody) writeSparse(change *Change, blocks []Block) error {
 		}
 	}
 	var crc uint32
-	for _, block := range blocks {
+	for i, block := range blocks {
 		var err error
 		if isKnown(block) {
 			err = b.skipBlock(change, r, block)
 		} else {
-			err = b.sendBlock(change, r, block.Size, &crc)
+			err = b.sendBlock(change, heldTo(change.source.blocks[i:i+1], r), block.Size, &crc)
 		}
 		if err != nil {
 			return err

@@ -199,7 +199,7 @@ func (b *uploadBody) writeSource(change *Change, crc *uint32) error {
 	if !on {
 		return io.ErrClosedPipe
 	}
-	return b.copySource(change, r, crc)
+	return b.copySource(change, heldTo(change.source.blocks, r), crc)
 }
 
 func (b *uploadBody) copySource(change *Change, r io.Reader, crc *uint32) error {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -57,8 +58,42 @@ func (f localFile) source() client.Source {
 	if f.kind == kindLink {
 		return client.Bytes([]byte(f.target))
 	}
-	name := f.name
-	return client.Opener(f.size, func() (io.ReadCloser, error) { return os.Open(name) })
+	name, size, modified := f.name, f.size, f.modified
+	return client.Opener(size, func() (io.ReadCloser, error) {
+		// It may have become a pipe, whose opening would wait.
+		file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+		return steadyFile{file, size, modified}, err
+	}).Rechecked()
+}
+
+// steadyFile fails once its size or time is not what was first seen. That finds a writer which has paused half-way,
+// and so would leave two readings alike. It does not find one that keeps the time, which is left to the hashes.
+type steadyFile struct {
+	file     *os.File
+	size     int64
+	modified time.Time
+}
+
+func (f steadyFile) Read(p []byte) (int, error) { return f.check(f.file.Read(p)) }
+
+func (f steadyFile) ReadAt(p []byte, offset int64) (int, error) {
+	return f.check(f.file.ReadAt(p, offset))
+}
+
+func (f steadyFile) Seek(offset int64, whence int) (int64, error) { return f.file.Seek(offset, whence) }
+
+func (f steadyFile) Close() error { return f.file.Close() }
+
+func (f steadyFile) check(n int, readErr error) (int, error) {
+	switch info, err := f.file.Stat(); {
+	case err != nil:
+		return 0, err
+	case info.Size() != f.size:
+		return 0, errors.New("its size changed while it was being read")
+	case !info.ModTime().Equal(f.modified):
+		return 0, errors.New("it changed while it was being read")
+	}
+	return n, readErr
 }
 
 // walkLocal visits the selected files under dir, each with its path under folder. It fails if any cannot be stored, since
