@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -52,7 +51,7 @@ func (f fetcher) download(ctx context.Context, file client.Address, name string)
 	if link := f.linkAbove(name); link != "" && f.dryRun {
 		return client.Difference{Path: name, Kind: added, SizeAfter: stat.Size}, nil
 	} else if link != "" {
-		return client.Difference{}, invalid("%s is a link, and nothing is written through one: remove it, or use sync --delete", filepath.Join(f.root.Name(), link))
+		return client.Difference{}, invalid("%s is a link, and nothing is written through one: remove it, or use sync --delete", inFolder(f.root.Name(), link))
 	}
 	d, there := f.compare(ctx, stat.File, want, name)
 	if there || f.dryRun {

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -146,7 +145,7 @@ func (c *copyCheck) listFolder() error {
 func (c *copyCheck) open(local string) (io.ReadCloser, error) {
 	kind, found := c.unseen[local]
 	delete(c.unseen, local)
-	switch name := filepath.Join(c.folder, filepath.FromSlash(local)); {
+	switch name := inFolder(c.folder, local); {
 	case !found:
 		return nil, errors.New("it is missing")
 	case kind.IsRegular():

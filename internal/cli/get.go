@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -145,7 +146,9 @@ func getFile(ctx context.Context, c *client.Client, from client.Address, local s
 		if target, err := filepath.EvalSymlinks(local); err == nil && follow {
 			local = target
 		}
-		dir, name = filepath.Dir(local), filepath.Base(local)
+		// Unlike filepath.Dir, this leaves link/.. to the system.
+		dir, name = filepath.Split(local)
+		dir = cmp.Or(dir, ".")
 	}
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return t, err

@@ -100,18 +100,17 @@ func (f steadyFile) check(n int, readErr error) (int, error) {
 // a dataset with a part left out would pass for the whole, and then names them all.
 func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit func(localFile)) error {
 	var unusable []string
-	// The final separator follows dir itself if it is a link.
-	top := filepath.Clean(dir) + string(filepath.Separator)
-	err := filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
-		within, _ := filepath.Rel(top, name)
+	err := walkFolder(dir, "", func(within string, entry fs.DirEntry, err error) error {
+		name := inFolder(dir, within)
 		switch {
 		case ctx.Err() != nil:
 			return interrupted(ctx)
-		case name == top:
+		case within == "":
 			return err
+		case err != nil:
 		case entry.IsDir() && matchesAny(s.exclude, within):
 			return filepath.SkipDir
-		case err == nil && !entry.IsDir() && s.takes(within) && !isPartial(entry.Name()):
+		case !entry.IsDir() && s.takes(within) && !isPartial(entry.Name()):
 			var file localFile
 			if file, err = newLocalFile(name, folder+within, s.followLinks); err == nil {
 				visit(file)
@@ -126,4 +125,31 @@ func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit fun
 		return invalid("%s cannot be published; mend them, or leave them out with --exclude:%s", count(len(unusable), "file"), strings.Join(unusable, ""))
 	}
 	return err
+}
+
+// inFolder is filepath.Join without its cleaning, which takes link/.. for the folder that holds the link.
+func inFolder(dir, within string) string {
+	if dir == "" {
+		return "" // No such file, and not the root.
+	}
+	return strings.TrimSuffix(dir, "/") + "/" + within
+}
+
+// walkFolder is filepath.WalkDir by inFolder, and tells each visit its path within dir. It follows dir itself if that is
+// a link, and no other. `folder` is "" or ends in "/". One that cannot be listed is visited again, with the error.
+func walkFolder(dir, folder string, visit func(within string, entry fs.DirEntry, err error) error) error {
+	entries, err := os.ReadDir(inFolder(dir, folder))
+	if err != nil {
+		return visit(strings.TrimSuffix(folder, "/"), nil, err)
+	}
+	for _, entry := range entries {
+		err := visit(folder+entry.Name(), entry, nil)
+		if err == nil && entry.IsDir() {
+			err = walkFolder(dir, folder+entry.Name()+"/", visit)
+		}
+		if err != nil && !errors.Is(err, filepath.SkipDir) {
+			return err
+		}
+	}
+	return nil
 }

@@ -106,14 +106,12 @@ func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted map[string]clie
 
 // deleteUnwanted follows no link, and leaves what is not selected. A folder goes with its last file.
 func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, wanted map[string]client.Address) error {
-	top := filepath.Clean(root.Name()) + string(filepath.Separator)
-	return filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
-		within, _ := filepath.Rel(top, name)
+	return walkFolder(root.Name(), "", func(within string, entry fs.DirEntry, err error) error {
 		_, isWanted := wanted[within]
 		switch {
 		case ctx.Err() != nil:
 			return interrupted(ctx)
-		case err != nil || name == top:
+		case err != nil:
 			return err
 		case entry.IsDir() && matchesAny(s.exclude, within):
 			return filepath.SkipDir

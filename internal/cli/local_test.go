@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// To the system, link/.. is the folder above the link's target.
+func TestALocalPathMeansWhatTheSystemTakesItFor(t *testing.T) {
+	s := newShell(t)
+	layOut := func(t *testing.T) (dir, up string) {
+		s.t = t
+		dir = folderOf(t, map[string]string{"runs/logs/log": "", "runs/out/a": "meant", "home/out/a": "other", "home/out/b": "other"})
+		must(t, os.Symlink("../runs/logs", dir+"/home/latest"))
+		return dir, dir + "/home/latest/../out"
+	}
+	wantLocal := func(t *testing.T, dir, want string) {
+		if got := strings.Join(contents(t, dir), " "); got != "home/out/a=other home/out/b=other runs/logs/log= "+want {
+			t.Errorf("the folders hold %s", got)
+		}
+	}
+	s.put("remote/b", "remote")
+	for _, command := range []string{"put", "sync"} {
+		t.Run(command, func(t *testing.T) {
+			_, up := layOut(t)
+			s.want(0, command, "-r", up, "varve://tiles/"+command)
+			s.holds("varve://tiles/"+command, "a=meant")
+		})
+	}
+	t.Run("get", func(t *testing.T) {
+		dir, up := layOut(t)
+		s.want(0, "get", "varve://tiles/remote/b", up+"/b")
+		s.want(0, "get", "varve://tiles/remote/b", up+"/c")
+		wantLocal(t, dir, "runs/out/a=meant runs/out/b=remote runs/out/c=remote")
+	})
+	t.Run("sync down", func(t *testing.T) {
+		dir, up := layOut(t)
+		must(t, os.WriteFile(up+"/unwanted", nil, 0o600))
+		s.want(0, "sync", "--delete", "varve://tiles/remote", up)
+		wantLocal(t, dir, "runs/out/b=remote")
+	})
+	t.Run("verify", func(t *testing.T) {
+		_, up := layOut(t)
+		manifest := filepath.Join(t.TempDir(), "manifest")
+		s.want(0, "ns", "create", "cited")
+		s.want(0, "put", "-r", folderOf(t, map[string]string{"a": "other"}), "varve://cited")
+		s.want(0, "snapshot", "create", "varve://cited", "paper")
+		s.want(0, "snapshot", "cite", "cited", "paper", "--manifest", manifest)
+		wantOffline(t, 8, "--manifest", manifest, up)
+	})
+}
