@@ -19,9 +19,10 @@ const (
 // Publish writes changes of any kind into the transaction, and makes no version. Conditions and sources are
 // read as the transaction sees them. Message, Key and IfHead belong to Commit, and are refused here.
 //
-// Up to 1,000 changes are one atomic write. More, or a change to a large folder among others, go in parts:
+// Up to 1,000 changes are one atomic write, or Invalid if they have over about 6 MiB of names and metadata, or 100,000 blocks.
+// More changes, or one to a large folder among others, go in parts:
 // deletes, then copies, moves and restores, then puts. That is refused beforehand if a part would read what
-// an earlier one changed. If a part fails after another has succeeded, the error is Unknown and says how far it got.
+// an earlier one changed, or might write what that wrote. If a part fails after another has succeeded, the error is Unknown and says how far it got.
 func (t *Transaction) Publish(ctx context.Context, changes []Change, options PublishOptions) (Outcome, error) {
 	if err := cmp.Or(t.check(), checkCommit(t.Namespace, changes)); err != nil {
 		return Outcome{}, err
@@ -36,20 +37,21 @@ func (t *Transaction) Publish(ctx context.Context, changes []Change, options Pub
 }
 
 func (t *Transaction) publish(ctx context.Context, changes []Change, options PublishOptions) (Outcome, error) {
-	blockSize := int64(maxBlockBytes)
 	fileBytes, _, once := measure(changes)
-	if len(changes) > 1 && (fileBytes < 0 || fileBytes > smallBytes) {
+	if len(changes) <= maxPartChanges {
+		// If the gateway finds it too large, it is refused whole, since parts would not be atomic.
+		outcome, err := t.publishParts(ctx, [][]Change{changes}, options)
+		if len(changes) == 1 || once || !errs.From(err, Unknown).GetSendAlone() || !slices.ContainsFunc(changes, isRecursive) {
+			return outcome, err
+		}
+	}
+	blockSize := int64(maxBlockBytes)
+	if fileBytes < 0 || fileBytes > smallBytes {
 		ns, err := t.client.GetNamespace(ctx, t.Namespace)
 		if err != nil {
 			return Outcome{}, err
 		}
 		blockSize = cmp.Or(int64(ns.Settings.BlockSize), blockSize)
-	}
-	if fitting(changes, blockSize) == len(changes) {
-		outcome, err := t.publishParts(ctx, [][]Change{changes}, options)
-		if len(changes) == 1 || once || !errs.From(err, Unknown).GetSendAlone() {
-			return outcome, err
-		}
 	}
 	parts := split(changes, blockSize)
 	if err := checkApart(parts); err != nil {
@@ -114,13 +116,15 @@ func split(changes []Change, blockSize int64) (parts [][]Change) {
 	}
 	for len(changes) > 0 {
 		n := fitting(changes, blockSize)
-		if i := slices.IndexFunc(changes[:n], func(c Change) bool { return c.recursive }); i >= 0 {
+		if i := slices.IndexFunc(changes[:n], isRecursive); i >= 0 {
 			n = max(i, 1)
 		}
 		parts, changes = append(parts, changes[:n]), changes[n:]
 	}
 	return parts
 }
+
+func isRecursive(change Change) bool { return change.recursive }
 
 func (c *Change) turn() int {
 	switch c.op {
@@ -135,27 +139,31 @@ func (c *Change) turn() int {
 // checkApart refuses parts that would not mean what the whole does, in which every change reads the files
 // as they were before it, and no path is written twice.
 func checkApart(parts [][]Change) error {
-	changed, written := footprint{}, map[string]bool{}
+	changed, written, filled := footprint{}, map[string]bool{}, footprint{}
 	for _, part := range parts {
 		for i := range part {
 			c := &part[i]
 			readsSource := (c.op == opCopy || c.op == opMove) && c.fromRef == ""
 			readsPath := c.ifVersion != nil || c.op == opDelete && !c.missingOK
-			if readsSource && changed.meets(c.from) || readsPath && changed.meets(c.path) {
+			// A restore changes only what differs, and so reads its folder. Which paths a folder's change writes is not known here.
+			overwrites := c.op == opRestore && changed.meets(c.path) || c.op != opDelete && filled.meets(c.path)
+			if c.op != opDelete && !c.recursive && written[c.path] {
+				return invalid("the write has %q twice", c.path)
+			}
+			if readsSource && changed.meets(c.from) || readsPath && changed.meets(c.path) || overwrites {
 				return invalid("the write is too large to be atomic, and its change of %q depends on a path that another changes; "+
 					"make them separate writes, in the order that you mean", c.path)
 			}
-			if c.op == opDelete || c.recursive {
-				continue
+			if c.op != opDelete && !c.recursive {
+				written[c.path] = true
 			}
-			if written[c.path] {
-				return invalid("the write has %q twice", c.path)
-			}
-			written[c.path] = true
 		}
 		for i := range part {
 			if changed.add(part[i].path); part[i].op == opMove {
 				changed.add(part[i].from)
+			}
+			if part[i].op != opDelete {
+				filled.add(part[i].path)
 			}
 		}
 	}

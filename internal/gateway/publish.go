@@ -148,8 +148,8 @@ func (p *Publish) makeRoom(bytes int64) error {
 	full := len(p.changes) == namespace.MaxPieceChanges
 	if p.to.Transaction != "" {
 		if full || p.changeBytes > maxChangeBytes || p.blocks > namespace.MaxFileBlocks {
-			return errs.New(errs.Invalid, "one write to a transaction holds at most %d changes and about %d blocks; split it",
-				namespace.MaxPieceChanges, namespace.MaxFileBlocks)
+			return errs.New(errs.Invalid, "one write to a transaction holds at most %d changes, about %d blocks, and %d MiB of names and metadata; split it",
+				namespace.MaxPieceChanges, namespace.MaxFileBlocks, maxChangeBytes>>20)
 		}
 	} else if full || p.changeBytes > pieceChangeBytes || p.blocks > pieceBlocks {
 		if err := p.spillPiece(); err != nil {
