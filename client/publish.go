@@ -28,6 +28,9 @@ type PublishOptions struct {
 	// Key makes the commit safe to repeat from another process, or after Unknown: once it has succeeded, the
 	// same key gives the same version again. The same key with other paths or contents is an error.
 	Key string
+	// KeyDigest is a SHA-256 that Key compares instead of the changes. It is for a caller that works them out from the newest
+	// version, and so would send others in a repeat.
+	KeyDigest []byte
 	// IfHead makes the commit a Conflict unless this is the newest version.
 	IfHead *uint64
 	// OnConflict is for a transaction's commit. Without it the first committer wins.
@@ -46,7 +49,9 @@ type PublishOptions struct {
 }
 
 func (o *PublishOptions) encode(id *varvepb.RequestId) *varvepb.CommitOptions {
-	return &varvepb.CommitOptions{RequestId: id, Message: o.Message, Author: o.Author, IdempotencyKey: o.Key, IfHead: o.IfHead}
+	return &varvepb.CommitOptions{
+		RequestId: id, Message: o.Message, Author: o.Author, IdempotencyKey: o.Key, KeyDigest: o.KeyDigest, IfHead: o.IfHead,
+	}
 }
 
 func (o *PublishOptions) advice(to Address) string {

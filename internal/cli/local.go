@@ -23,6 +23,8 @@ type localFile struct {
 	attributes
 	// target is a link's content.
 	target string
+	// blocks is set if the file has been hashed.
+	blocks []client.Block
 }
 
 // newLocalFile says why a file cannot be stored, if so. If follow is set, a link stands for what it points to.
@@ -59,11 +61,15 @@ func (f localFile) source() client.Source {
 		return client.Bytes([]byte(f.target))
 	}
 	name, size, modified := f.name, f.size, f.modified
-	return client.Opener(size, func() (io.ReadCloser, error) {
+	source := client.Opener(size, func() (io.ReadCloser, error) {
 		// It may have become a pipe, whose opening would wait.
 		file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 		return steadyFile{file, size, modified}, err
 	}).Rechecked()
+	if f.blocks != nil {
+		return source.WithBlocks(f.blocks)
+	}
+	return source
 }
 
 // steadyFile fails once its size or time is not what was first seen. That finds a writer which has paused half-way,

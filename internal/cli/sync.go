@@ -98,11 +98,17 @@ If another writer changes one of the same paths meanwhile, the sync is a conflic
 	return command
 }
 
-func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Address, s *syncer) (err error) {
+func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Address, s *syncer) error {
 	r := &s.report
-	switch ifHead := s.options.IfHead; {
-	case s.dryRun:
+	if s.dryRun {
 		return a.printDryRun(r)
+	}
+	earlier, err := s.askKey(ctx, c, to)
+	switch ifHead := s.options.IfHead; {
+	case err != nil:
+		return err
+	case earlier.Replayed:
+		return a.printOutcome(syncReport{Outcome: earlier}, to.Namespace, earlier, "")
 	case len(s.changes) == 0 && ifHead != nil && *ifHead != r.Version:
 		conflict := errs.New(errs.Conflict, "the head is version %d, not %d", r.Version, *ifHead)
 		conflict.Head = r.Version
@@ -114,7 +120,9 @@ func (a *app) finishSync(ctx context.Context, c *client.Client, to client.Addres
 	if r.Outcome, err = a.publish(ctx, c, to, s.batch, &s.commitFlags); err != nil {
 		return err
 	}
-	r.Changed = !r.Replayed
+	if r.Changed = !r.Replayed; r.Replayed {
+		*r = syncReport{Outcome: r.Outcome}
+	}
 	return a.printOutcome(r, to.Namespace, r.Outcome, ": "+r.counts())
 }
 
@@ -142,6 +150,11 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 	ns, err := c.GetNamespace(ctx, to.Namespace)
 	if err != nil {
 		return err
+	}
+	if s.options.Key != "" && !s.dryRun {
+		if s.options.KeyDigest, err = s.digest(ctx, to.Path, int64(ns.Settings.BlockSize)); err != nil {
+			return err
+		}
 	}
 	if s.lost, err = lostAtHead(ctx, c, to.Namespace); err != nil {
 		return err

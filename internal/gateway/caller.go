@@ -24,6 +24,7 @@ func logged(ctx context.Context, given *varvepb.CommitOptions) *varvepb.CommitOp
 	options := &varvepb.CommitOptions{Committer: CallerOf(ctx)}
 	if given != nil {
 		options.Message, options.IdempotencyKey, options.IfHead, options.Author = given.Message, given.IdempotencyKey, given.IfHead, given.Author
+		options.KeyDigest = given.KeyDigest
 	}
 	return options
 }

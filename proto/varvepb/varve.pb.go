@@ -3671,7 +3671,10 @@ type CommitOptions struct {
 	// Who the caller says it is.
 	Author string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
 	// The name of the caller's key. The gateway sets it, whatever the caller gave.
-	Committer     string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	Committer string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	// If set, the idempotency key compares these 32 bytes instead of the changes. It is for a caller that works its changes
+	// out from the newest version, and so would send others in a repeat.
+	KeyDigest     []byte `protobuf:"bytes,105,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3746,6 +3749,13 @@ func (x *CommitOptions) GetCommitter() string {
 		return x.Committer
 	}
 	return ""
+}
+
+func (x *CommitOptions) GetKeyDigest() []byte {
+	if x != nil {
+		return x.KeyDigest
+	}
+	return nil
 }
 
 type CommitRequest struct {
@@ -6335,7 +6345,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"missing_ok\x18\x04 \x01(\bR\tmissingOk\"$\n" +
 	"\aRestore\x12\x19\n" +
-	"\bfrom_ref\x18\x01 \x01(\tR\afromRef\"\xe6\x01\n" +
+	"\bfrom_ref\x18\x01 \x01(\tR\afromRef\"\x85\x02\n" +
 	"\rCommitOptions\x122\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -6343,7 +6353,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1c\n" +
 	"\aif_head\x18\x04 \x01(\x04H\x00R\x06ifHead\x88\x01\x01\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitterB\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x1d\n" +
+	"\n" +
+	"key_digest\x18i \x01(\fR\tkeyDigestB\n" +
 	"\n" +
 	"\b_if_head\"\xce\x01\n" +
 	"\rCommitRequest\x12\x1c\n" +

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"strings"
 	"unicode"
@@ -87,6 +88,8 @@ func CheckOptions(options *varvepb.CommitOptions) error {
 		return errs.New(errs.Invalid, "a commit's message is at most %d bytes of UTF-8", maxMessageBytes)
 	case !isText(options.GetIdempotencyKey(), maxKeyBytes) || !isText(options.GetAuthor(), maxKeyBytes):
 		return errs.New(errs.Invalid, "an idempotency key, like an author, is at most %d bytes of UTF-8", maxKeyBytes)
+	case len(options.GetKeyDigest()) != 0 && len(options.GetKeyDigest()) != sha256.Size:
+		return errs.New(errs.Invalid, "a key's digest has %d bytes", sha256.Size)
 	}
 	return nil
 }

@@ -68,7 +68,7 @@ func countOf(file *pb.File) int64 {
 // prejudge answers a commit by its idempotency key, which comes before any condition, or by its condition
 // on the head. It is nil if neither decides.
 func (s step) prejudge(options *varvepb.CommitOptions, fingerprint []byte) *pb.Result {
-	if replayed := s.replay(options.GetIdempotencyKey(), fingerprint); replayed != nil {
+	if replayed := s.replay(options.GetIdempotencyKey(), compared(options, fingerprint)); replayed != nil {
 		return replayed
 	}
 	if hasIfHead(options) && *options.IfHead != s.header.Head {
@@ -87,7 +87,7 @@ func (s step) newVersion(options *varvepb.CommitOptions, fingerprint []byte, cha
 		Changes: changes, ChangesBefore: h.Changes,
 	}, listed)
 	h.Changes += changes
-	s.useKey(options.GetIdempotencyKey(), fingerprint)
+	s.useKey(options.GetIdempotencyKey(), compared(options, fingerprint))
 }
 
 // change writes into the tables what a version did to a path. The new file comes with its references,

@@ -61,6 +61,14 @@ func addRemovals(t *pb.Transaction, changes []*pb.Change) {
 
 func fingerprintOf(t *pb.Transaction) []byte { return addDigest(t.Fingerprint, 1, t.Removals) }
 
+// compared returns what a commit's key compares: the fingerprint of its changes, unless the caller has given a digest of its own.
+func compared(options *varvepb.CommitOptions, fingerprint []byte) []byte {
+	if len(options.GetKeyDigest()) == 0 {
+		return fingerprint
+	}
+	return digestOf(append([]byte("\x00key digest"), options.KeyDigest...))
+}
+
 // describeChange is an encoding that, unlike protobuf's, is the same on every replica and for ever.
 func describeChange(c *pb.Change) []byte {
 	var out []byte

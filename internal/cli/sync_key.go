@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+// digest is what a sync's idempotency key compares: all that it is asked to bring about. Its changes would not do,
+// since a repeat finds others, or none. Keys are kept for ever, so this encoding must not change.
+func (s *syncer) digest(ctx context.Context, folder string, blockSize int64) ([]byte, error) {
+	files := slices.SortedFunc(maps.Values(s.unmatched), func(x, y localFile) int { return strings.Compare(x.path, y.path) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelFiles)
+	for i := range files {
+		group.Go(func() (err error) {
+			if files[i].blocks, err = files[i].source().Blocks(ctx, blockSize); err != nil {
+				return errs.New(client.Code(err), "cannot read %q: %s", files[i].name, messageOf(err))
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	sum := sha256.New()
+	fmt.Fprintf(sum, "sync %x\n", folder)
+	if s.delete {
+		fmt.Fprintf(sum, "delete %x %x\n", s.include, s.exclude)
+	}
+	for _, file := range files {
+		s.unmatched[file.path] = file
+		fmt.Fprintf(sum, "file %x %o\n", file.path, file.kind)
+		for _, b := range file.blocks {
+			fmt.Fprintf(sum, "block %s\n", b.SHA256)
+		}
+	}
+	return sum.Sum(nil), nil
+}
+
+// askKey returns the version that the sync's key has made, if any. The log looks at a key before any condition,
+// so a commit that can never apply finds that out.
+func (s *syncer) askKey(ctx context.Context, c *client.Client, to client.Address) (client.Outcome, error) {
+	if s.options.Key == "" || to.Ref != "" {
+		return client.Outcome{}, nil
+	}
+	never := client.PublishOptions{Key: s.options.Key, KeyDigest: s.options.KeyDigest, IfHead: new(uint64(math.MaxUint64))}
+	outcome, err := c.Commit(ctx, to.Namespace, []client.Change{client.Delete("nothing").MissingOK().IfAbsent()}, never)
+	switch client.Code(err) {
+	case client.Conflict:
+		return client.Outcome{}, nil
+	case client.Unknown:
+		return client.Outcome{}, errs.New(errs.Unavailable, "the namespace did not say whether the key has been used")
+	}
+	return outcome, err
+}
