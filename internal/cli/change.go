@@ -58,6 +58,7 @@ func (a *app) cpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer keepAlive(ctx, c, to)()
 			return suggestRecursive(ctx, c, from, a.copy(ctx, c, from, to, &f))
 		})
 	command.Long = `Copy a file, or with -r the contents of a folder, in one commit. FROM may be at any version or snapshot.

@@ -28,7 +28,7 @@ func (a *app) citeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := writeWhole(manifest, func(w io.Writer) error { return cited.WriteManifest(w, citedFiles(ctx, c, cited)) }); err != nil {
+			if err := writeWhole(ctx, manifest, func(w io.Writer) error { return cited.WriteManifest(w, citedFiles(ctx, c, cited)) }); err != nil {
 				return localError(err)
 			}
 			text := cited.Text()
@@ -61,15 +61,15 @@ func findSnapshot(ctx context.Context, c *client.Client, namespace, name string)
 }
 
 // writeWhole leaves no part of a file that could pass for the whole. Without a name it keeps nothing.
-func writeWhole(name string, write func(io.Writer) error) error {
+func writeWhole(ctx context.Context, name string, write func(io.Writer) error) error {
 	if name == "" {
 		return write(io.Discard)
 	}
-	file, err := os.Create(name)
+	file, out, err := openOutput(ctx, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(write(file), file.Close()); err != nil {
+	if err = errors.Join(write(out), file.Close()); err != nil {
 		_ = os.Truncate(name, 0)
 	}
 	return err

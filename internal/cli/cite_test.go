@@ -10,13 +10,17 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/cite"
 )
 
-// documentedCheck runs the very script of docs/citing.md, with nothing on its path but four of coreutils.
-func documentedCheck(t *testing.T) func(args ...string) (string, error) {
+func documentedScript(t *testing.T) string {
 	document, err := os.ReadFile("../../docs/citing.md")
 	must(t, err)
 	_, script, _ := strings.Cut(string(document), "```sh\n")
 	script, _, _ = strings.Cut(script, "```")
-	tools := t.TempDir()
+	return script
+}
+
+// documentedCheck runs the very script of docs/citing.md, with nothing on its path but four of coreutils.
+func documentedCheck(t *testing.T) func(args ...string) (string, error) {
+	script, tools := documentedScript(t), t.TempDir()
 	for _, name := range []string{"sha256sum", "readlink", "head", "tail", "wc"} {
 		path, err := exec.LookPath(name)
 		must(t, err)

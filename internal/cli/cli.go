@@ -33,6 +33,9 @@ type app struct {
 	// asNode, if set, makes the client's config: it is for the one command that needs the token, and no key.
 	asNode func() (client.Config, error)
 
+	// stop is closed by a signal, or once the --timeout has passed. `cancel` releases its timer.
+	stop   <-chan struct{}
+	cancel func()
 	// started is set once the arguments have been accepted, so that any error before it is bad usage.
 	started bool
 	// writes is set if the command would change the cluster, so that its errors say whether it did.
@@ -51,7 +54,8 @@ type app struct {
 
 // Run runs the command that args name, and returns its exit status.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, stop: ctx.Done(), cancel: func() {}}
+	defer func() { a.cancel() }()
 	root := a.rootCommand()
 	root.SetArgs(append([]string{}, args...))
 	root.SetOut(stdout)
@@ -139,16 +143,21 @@ func (a *app) writing(use, short string, args int, run action) *cobra.Command {
 	return command
 }
 
+// limit applies the --timeout, to the printing of an error too.
+func (a *app) limit(ctx context.Context) context.Context {
+	if a.timeout > 0 {
+		ctx, a.cancel = context.WithTimeoutCause(ctx, a.timeout, errors.New("the --timeout has passed"))
+		a.stop = ctx.Done()
+	}
+	return ctx
+}
+
 func (a *app) act(ctx context.Context, args []string, run action) error {
 	a.started = true
 	if a.timeout < 0 || a.retryFor < 0 {
 		return invalid("--timeout and --retry-for cannot be negative")
 	}
-	if a.timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, a.timeout, errors.New("the --timeout has passed"))
-		defer cancel()
-	}
+	ctx = a.limit(ctx)
 	if a.asNode == nil && len(a.endpoints) == 0 && a.findConfigFile() == "" {
 		dev.Await(ctx, defaultDevDir())
 	}

@@ -39,7 +39,7 @@ func exportManifest(ctx context.Context, c *client.Client, snapshot client.Addre
 	if err != nil {
 		return "", err
 	}
-	if err := writeWhole(file, func(w io.Writer) error { return cited.WriteManifest(w, citedFiles(ctx, c, cited)) }); err != nil {
+	if err := writeWhole(ctx, file, func(w io.Writer) error { return cited.WriteManifest(w, citedFiles(ctx, c, cited)) }); err != nil {
 		return "", localError(err)
 	}
 	return cited.Digest, nil
@@ -73,7 +73,7 @@ func (a *app) addOfflineCheck(command *cobra.Command) {
 		}
 		a.started, check.folder = true, args[0]
 		a.ownAdvice = "The same `varve get -r --manifest` fetches again what differs or is missing. It deletes nothing."
-		if err := check.run(command.Context(), manifest, strings.TrimPrefix(digest, "sha256:")); err != nil {
+		if err := check.run(a.limit(command.Context()), manifest, strings.TrimPrefix(digest, "sha256:")); err != nil {
 			return localError(err)
 		}
 		return a.print(check, func(p page) {
@@ -83,7 +83,7 @@ func (a *app) addOfflineCheck(command *cobra.Command) {
 }
 
 func (c *copyCheck) run(ctx context.Context, manifest, digest string) error {
-	text, err := os.ReadFile(manifest)
+	text, err := unlessStopped(ctx, func() ([]byte, error) { return os.ReadFile(manifest) })
 	if err != nil {
 		return err
 	}

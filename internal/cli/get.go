@@ -38,7 +38,7 @@ func (a *app) getCommand() *cobra.Command {
 				return chosen.checkUnused()
 			case args[1] == "-" && recursive:
 				return invalid("a folder cannot go to standard output")
-			case args[1] == "-":
+			case args[1] == "-", !recursive && a.isStdout(args[1]):
 				return a.cat(ctx, c, args[0], nil)
 			case recursive:
 				from = asFolder(from)
@@ -172,12 +172,12 @@ func pour(ctx context.Context, c *client.Client, file client.Address, device str
 		return err
 	}
 	defer r.Close()
-	out, err := os.OpenFile(device, os.O_WRONLY, 0)
+	opened, out, err := openOutput(ctx, device, os.O_WRONLY)
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(out, r)
-	return errors.Join(err, out.Close())
+	return errors.Join(err, opened.Close())
 }
 
 func (a *app) catCommand() *cobra.Command {
@@ -196,6 +196,7 @@ func (a *app) cat(ctx context.Context, c *client.Client, address string, part *c
 	}
 	var r io.ReadCloser
 	if part != nil {
+		defer keepAlive(ctx, c, file)()
 		r, err = c.Open(ctx, file, *part)
 	} else {
 		file, release := hold(ctx, c, file)
@@ -206,7 +207,8 @@ func (a *app) cat(ctx context.Context, c *client.Client, address string, part *c
 		return err
 	}
 	defer r.Close()
-	n, err := io.Copy(a.stdout, r)
-	a.rawOutput = n > 0
+	n, err := io.Copy(a.output(a.stdout), r)
+	// A write that was given up may have left a part of itself.
+	a.rawOutput = n > 0 || ctx.Err() != nil
 	return localError(err)
 }

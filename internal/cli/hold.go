@@ -20,7 +20,7 @@ const (
 // no majority. If no hold can be had, the read goes ahead without one.
 func hold(ctx context.Context, c *client.Client, address client.Address) (held client.Address, release func()) {
 	if address.InTransaction() {
-		return address, c.Transaction(address.Namespace, address.Ref).KeepAlive(ctx)
+		return address, keepAlive(ctx, c, address)
 	}
 	if ref, _ := names.ParseRef(address.Ref); ref.Snapshot != "" && ref.Back == 0 {
 		return address, func() {}
@@ -41,6 +41,12 @@ func hold(ctx context.Context, c *client.Client, address client.Address) (held c
 		defer cancel()
 		_ = t.Abort(brief) // Otherwise it expires.
 	}
+}
+
+// keepAlive renews the transaction that an address lies in, if any. A gateway sees its use only during a request,
+// and a command may spend far longer on its own files.
+func keepAlive(ctx context.Context, c *client.Client, address client.Address) (stop func()) {
+	return c.Transaction(address.Namespace, address.Ref).KeepAlive(ctx)
 }
 
 func expires(s client.Settings) bool { return *s.KeepVersions > 0 || *s.KeepFor > 0 }

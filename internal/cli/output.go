@@ -10,20 +10,23 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf8"
 )
 
 // page is text for people, in which tabs make columns.
 type page struct{ w io.Writer }
 
 // line adds a line. An error in writing sticks, and comes out when the page is flushed.
-func (p page) line(format string, args ...any) { _, _ = fmt.Fprintf(p.w, format+"\n", args...) }
+func (p page) line(format string, args ...any) {
+	_, _ = fmt.Fprintln(p.w, harmless(fmt.Sprintf(format, args...)))
+}
 
 // print writes a command's result: the value under --json, and else what `text` makes of it.
 func (a *app) print(value any, text func(page)) error {
 	if a.json {
-		return writeJSON(a.stdout, value)
+		return writeJSON(a.output(a.stdout), value)
 	}
-	buffer := bufio.NewWriter(a.stdout)
+	buffer := bufio.NewWriter(a.output(a.stdout))
 	columns := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
 	text(page{columns})
 	if err := columns.Flush(); err != nil {
@@ -45,6 +48,21 @@ func printable(name string) string {
 		return strconv.Quote(name)
 	}
 	return name
+}
+
+// harmless escapes all that could drive a terminal, in text that has names within it. Its lines and tabs stay.
+func harmless(text string) string {
+	var out strings.Builder
+	for len(text) > 0 {
+		r, size := utf8.DecodeRuneInString(text)
+		letter := text[:size]
+		if unicode.IsControl(r) && r != '\n' && r != '\t' || r == utf8.RuneError && size == 1 {
+			letter = strings.Trim(strconv.Quote(letter), `"`)
+		}
+		out.WriteString(letter)
+		text = text[size:]
+	}
+	return out.String()
 }
 
 func formatBytes[N int64 | uint64 | uint32](n N) string {

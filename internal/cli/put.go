@@ -37,6 +37,7 @@ func (a *app) putCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer keepAlive(ctx, c, to)()
 			if args[0] == "-" {
 				err = p.addInput(ctx, a.stdin, to)
 			} else {
@@ -122,7 +123,7 @@ func (p *putter) addLocal(ctx context.Context, local string, to client.Address) 
 		return nil
 	}
 	// A pipe that was asked for by name, as a shell's <(…) is. It stays open until the process ends.
-	pipe, err := os.Open(local)
+	pipe, err := unlessStopped(ctx, func() (*os.File, error) { return os.Open(local) })
 	if err != nil {
 		return err
 	}
@@ -143,18 +144,15 @@ func (p *putter) addStream(ctx context.Context, r io.Reader, to string) error {
 		return err
 	}
 	var start bytes.Buffer
-	read := make(chan error, 1)
-	go func() {
-		_, err := start.ReadFrom(io.LimitReader(r, shortInputBytes))
-		read <- err
-	}()
-	select {
-	case <-ctx.Done():
-		return interrupted(ctx)
-	case err := <-read:
+	_, err := unlessStopped(ctx, func() (int64, error) {
+		n, err := start.ReadFrom(io.LimitReader(r, shortInputBytes))
 		if err != nil {
-			return invalid("cannot read the input: %v", err)
+			err = invalid("cannot read the input: %v", err)
 		}
+		return n, err
+	})
+	if err != nil {
+		return err
 	}
 	if start.Len() < shortInputBytes {
 		p.add(to, client.Bytes(start.Bytes()), int64(start.Len()), attributes{})

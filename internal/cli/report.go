@@ -65,11 +65,11 @@ func (a *app) report(err error) int {
 	}
 	switch {
 	case a.json && a.rawOutput:
-		_ = writeJSON(a.stderr, map[string]errorJSON{"error": out})
+		_ = writeJSON(a.output(a.stderr), map[string]errorJSON{"error": out})
 	case a.json:
-		_ = writeJSON(a.stdout, map[string]errorJSON{"error": out})
+		_ = writeJSON(a.output(a.stdout), map[string]errorJSON{"error": out})
 	default:
-		_, _ = fmt.Fprint(a.stderr, out.text())
+		_, _ = fmt.Fprint(a.output(a.stderr), harmless(out.text()))
 	}
 	return exitStatus(e.Code)
 }

@@ -38,10 +38,10 @@ func (a *app) statusCommand() *cobra.Command {
 				return err
 			}
 			if a.json {
-				return writeJSON(a.stdout, status)
+				return writeJSON(a.output(a.stdout), status)
 			}
 			width, _ := terminalSize(a.stdout)
-			_, err = io.WriteString(a.stdout, drawStatus(status, width))
+			_, err = io.WriteString(a.output(a.stdout), drawStatus(status, width))
 			return err
 		})
 	command.Long = "Show whether the data is safe. Each problem has a stable code, its culprits and a remedy; docs/operating.md says more of each."
@@ -78,9 +78,9 @@ func (a *app) watchStatus(ctx context.Context, c *client.Client, every time.Dura
 
 func (a *app) showLook(status client.Status, failure error) error {
 	if a.json && failure != nil {
-		return json.NewEncoder(a.stdout).Encode(map[string]errorJSON{"error": {Code: client.Code(failure), Message: messageOf(failure)}})
+		return json.NewEncoder(a.output(a.stdout)).Encode(map[string]errorJSON{"error": {Code: client.Code(failure), Message: messageOf(failure)}})
 	} else if a.json {
-		return json.NewEncoder(a.stdout).Encode(status)
+		return json.NewEncoder(a.output(a.stdout)).Encode(status)
 	}
 	width, height := terminalSize(a.stdout)
 	text := formatTime(time.Now()) + "\n"
@@ -94,7 +94,7 @@ func (a *app) showLook(status client.Status, failure error) error {
 	} else {
 		text = clearScreen + firstLines(text, height-1)
 	}
-	_, err := io.WriteString(a.stdout, text)
+	_, err := io.WriteString(a.output(a.stdout), text)
 	return err
 }
 

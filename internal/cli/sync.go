@@ -142,10 +142,14 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 		return cmp.Or(err, invalid("%s cannot be written: snapshots never change", to))
 	}
 	s.unmatched, s.report.Transaction = map[string]localFile{}, to.Ref
+	asked := to
 	to, release := hold(ctx, c, to)
 	defer release()
 	if err := s.walkLocal(ctx, dir, to.Path, func(file localFile) { s.unmatched[file.path] = file }); err != nil {
 		return err
+	}
+	if s.delete && len(s.unmatched) == 0 {
+		return invalid("%s holds no files to publish, and may be a volume that is not mounted; to delete all of %s, use rm -r", dir, asked)
 	}
 	ns, err := c.GetNamespace(ctx, to.Namespace)
 	if err != nil {

@@ -64,6 +64,9 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 		wanted[local] = file
 		return nil
 	})
+	if err == nil && s.delete && t.Files == 0 {
+		err = invalid("%s holds no files, so --delete would remove all that is in %s", from, dir)
+	}
 	if s.report.Version, s.report.Transaction = t.Version, t.Transaction; err == nil && !s.dryRun {
 		err = os.MkdirAll(dir, 0o777)
 	}

@@ -54,7 +54,7 @@ func (s *syncer) askKey(ctx context.Context, c *client.Client, to client.Address
 		return client.Outcome{}, nil
 	}
 	never := client.PublishOptions{Key: s.options.Key, KeyDigest: s.options.KeyDigest, IfHead: new(uint64(math.MaxUint64))}
-	outcome, err := c.Commit(ctx, to.Namespace, []client.Change{client.Delete("nothing").MissingOK().IfAbsent()}, never)
+	outcome, err := c.Commit(ctx, to.Namespace, []client.Change{client.Delete("nothing").IfVersion(math.MaxUint64)}, never)
 	switch client.Code(err) {
 	case client.Conflict:
 		return client.Outcome{}, nil

@@ -26,15 +26,17 @@ func (a *app) verifyCommand() *cobra.Command {
 			}
 			address, release := hold(ctx, c, address)
 			defer release()
-			if address, err = resolve(ctx, c, address); err != nil {
+			found, err := resolve(ctx, c, address)
+			if err != nil {
 				return err
 			}
-			verify := verifyFile
-			if isFolder(address.Path) {
-				verify = a.verifyFolder
-			}
+			var t tally
 			bar := a.startProgress("verifying")
-			t, err := verify(ctx, c, address, bar)
+			if isFolder(found.Path) {
+				t, err = a.verifyFolder(ctx, c, found, found.WithPath(address.Path), bar)
+			} else {
+				t, err = verifyFile(ctx, c, found, bar)
+			}
 			bar.finish()
 			if err != nil {
 				return err
@@ -62,7 +64,8 @@ func verifyFile(ctx context.Context, c *client.Client, file client.Address, bar 
 	return t, lost.err(t, nil)
 }
 
-func (a *app) verifyFolder(ctx context.Context, c *client.Client, folder client.Address, bar *progress) (tally, error) {
+// verifyFolder also reads the file that `named` names, if there is one beside the folder.
+func (a *app) verifyFolder(ctx context.Context, c *client.Client, folder, named client.Address, bar *progress) (tally, error) {
 	hasty, err := a.connect(min(a.retryFor, hastyRetryFor))
 	if err != nil {
 		return tally{}, err
@@ -72,7 +75,7 @@ func (a *app) verifyFolder(ctx context.Context, c *client.Client, folder client.
 	reader.Store(c)
 
 	var lost casualties
-	t, err := walk(ctx, c, folder, bar, func(ctx context.Context, file client.Address) error {
+	visit := func(ctx context.Context, file client.Address) error {
 		_, err := reader.Load().Download(ctx, file, countingWriter{discard{}, bar})
 		if err == nil {
 			return nil
@@ -86,6 +89,19 @@ func (a *app) verifyFolder(ctx context.Context, c *client.Client, folder client.
 		}
 		lost.add(file, err)
 		return nil
-	})
-	return t, lost.err(t, err)
+	}
+	t, err := walk(ctx, c, folder, bar, visit)
+	if err != nil || isFolder(named.Path) {
+		return t, lost.err(t, err)
+	}
+	// Unlike a Stat's not_found, a listing tells an absent file from an expired version.
+	for first, err := range c.Files(ctx, named, client.ListOptions{Recursive: true, Limit: 1}) {
+		if err == nil && first.Path == named.Path {
+			t.Files, t.Bytes = t.Files+1, t.Bytes+first.Size
+			bar.total.Store(t.Bytes)
+			err = visit(ctx, named)
+		}
+		return t, lost.err(t, err)
+	}
+	return t, lost.err(t, nil)
 }

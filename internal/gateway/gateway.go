@@ -194,8 +194,11 @@ func (g *Gateway) ask(ctx context.Context, ns *clusterpb.Namespace, query *pb.Qu
 		} else {
 			answer, err = g.meta.QueryWithin(ctx, ns, query, g.batches.untilProposal(ns))
 		}
-		if answer.GetRenew() {
-			if _, renewErr := g.renew(ctx, ns, query.Ref); errs.Is(renewErr, errs.Full) {
+		for _, ref := range []string{query.Ref, query.GetDiff().GetFromRef()} {
+			if !answer.GetRenew() || !names.IsTransaction(ref) {
+				continue
+			}
+			if _, renewErr := g.renew(ctx, ns, ref); errs.Is(renewErr, errs.Full) {
 				// Only writes are refused for lack of room, and their callers are told to stay away for long.
 				return nil, errs.New(errs.Unavailable, "the transaction cannot be renewed: %v", renewErr)
 			} else if renewErr != nil {

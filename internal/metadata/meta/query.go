@@ -133,7 +133,7 @@ func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
 		loggedMs = r.now().LoggedMs
 	}
 	answer := namespace.Answer(rows, query, loggedMs)
-	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs)
+	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs) || namespace.DueForRenewal(rows, query.GetDiff().GetFromRef(), loggedMs)
 	if answer.Description != nil {
 		status, _ := s.host.Status(group)
 		for _, id := range status.Voters {
