@@ -53,20 +53,53 @@ func (f fetcher) download(ctx context.Context, file client.Address, name string)
 	} else if link != "" {
 		return client.Difference{}, invalid("%s is a link, and nothing is written through one: remove it, or use sync --delete", inFolder(f.root.Name(), link))
 	}
-	d, there := f.compare(ctx, stat.File, want, name)
-	if there || f.dryRun {
-		if f.bar.done.Add(stat.Size); f.dryRun || want.kind == kindLink {
+	if f.dryRun {
+		d, _ := f.compare(ctx, stat.File, want, name)
+		f.bar.done.Add(stat.Size)
+		return d, nil
+	}
+	if f.root, err = enter(f.root, path.Dir(name)); err != nil {
+		return client.Difference{}, err
+	}
+	defer f.root.Close()
+	base := path.Base(name)
+	d, there := f.compare(ctx, stat.File, want, base)
+	d.Path = name
+	if there {
+		if f.bar.done.Add(stat.Size); want.kind == kindLink {
 			return d, nil
 		}
-		return d, want.applyTo(f.root, name)
-	}
-	if err := f.root.MkdirAll(path.Dir(name), 0o777); err != nil {
-		return d, err
+		return d, want.applyTo(f.root, base)
 	}
 	if want.kind == kindLink {
-		return d, f.makeLink(ctx, file, stat, name)
+		return d, f.makeLink(ctx, file, stat, base)
 	}
-	return d, f.makeFile(ctx, file, stat, want, name)
+	return d, f.makeFile(ctx, file, stat, want, base)
+}
+
+// enter makes a folder and opens it, by no link. What is done through it stays there, whatever links come meanwhile.
+func enter(root *os.Root, folder string) (*os.Root, error) {
+	first, rest, deeper := strings.Cut(folder, "/")
+	if err := root.Mkdir(first, 0o777); err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	inner, err := root.OpenRoot(first)
+	if err != nil {
+		return nil, err
+	}
+	opened, openedErr := inner.Stat(".")
+	named, namedErr := root.Lstat(first)
+	if err = errors.Join(openedErr, namedErr); err == nil && !os.SameFile(opened, named) {
+		err = invalid("%s has become a link, and nothing is written through one", inFolder(root.Name(), first))
+	}
+	if err == nil && !deeper {
+		return inner, nil
+	}
+	defer inner.Close()
+	if err != nil {
+		return nil, err
+	}
+	return enter(inner, rest)
 }
 
 // linkAbove returns the first of a file's folders that is a link, if any is. Root would follow one that stays inside it,

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
 )
 
 // To the system, link/.. is the folder above the link's target.
@@ -50,4 +52,21 @@ func TestALocalPathMeansWhatTheSystemTakesItFor(t *testing.T) {
 		s.want(0, "snapshot", "cite", "cited", "paper", "--manifest", manifest)
 		wantOffline(t, 8, "--manifest", manifest, up)
 	})
+}
+
+func TestALinkThatIsMadeDuringADownloadIsNotFollowed(t *testing.T) {
+	s := newShell(t)
+	link := client.Put("latest/a", client.Bytes([]byte("target"))).WithMetadata(attributes{kind: kindLink}.with(nil))
+	_, err := s.client.Publish(t.Context(), "tiles", []client.Change{link}, client.PublishOptions{})
+	must(t, err)
+	dir := folderOf(t, map[string]string{"june/a": "precious"})
+	s.meddled(func(route string) {
+		if route == "files" {
+			_ = os.Rename(dir+"/latest", dir+"/moved")
+			_ = os.Symlink("june", dir+"/latest")
+		}
+	}).want(0, "get", "-r", "varve://tiles", dir)
+	if got := strings.Join(contents(t, dir), " "); got != "june/a=precious" {
+		t.Errorf("the folder holds %q", got)
+	}
 }
