@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ._session import Session
 from ._sources import CHUNK_BYTES
-from ._trees import apply_attributes, is_link, partial_name
+from ._trees import apply_attributes, entered, is_link, partial_name
 from .address import Address
 from .errors import Damaged, Invalid
 from .reader import Download, Found, look_up
@@ -21,7 +21,7 @@ from .transfers import SHARE_BYTES, Progress, Transfer
 #: A larger file is fetched by its blocks, and what there is of it is kept if that fails.
 KEPT_BYTES = 4 << 20
 
-# Each holds a file open.
+# Each holds its folder and a file or two open.
 _LARGE_AT_ONCE = 32
 _MOST_LINK_BYTES = 4095
 
@@ -33,6 +33,8 @@ class Wanted:
     local: Path
     #: Set if the file is to have its time and mode, or be a link.
     metadata: Mapping[str, str] | None = None
+    #: The folder below which no link is followed.
+    top: Path | None = None
 
 
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
@@ -62,32 +64,34 @@ class _Saver:
         if file.size > _MOST_LINK_BYTES:
             raise Invalid(f"{file.address} is marked as a link, but is too long for one")
         target, temporary = b"".join(Download(self.session, file.address).chunks()), partial_name(file.local, os.urandom(8))
-        file.local.parent.mkdir(parents=True, exist_ok=True)
-        os.symlink(target, temporary)
-        try:
-            temporary.replace(file.local)
-        finally:
-            temporary.unlink(missing_ok=True)
+        with entered(file.local.parent, file.top) as folder:
+            os.symlink(target, temporary, dir_fd=folder)
+            try:
+                os.replace(temporary, file.local.name, src_dir_fd=folder, dst_dir_fd=folder)
+            finally:
+                with suppress(FileNotFoundError):
+                    os.unlink(temporary, dir_fd=folder)
         self.count(file.size)
 
     @contextmanager
     def draft(self, file: Wanted) -> Iterator[list[Callable[[], None]]]:
         """Gives the tasks that fill the file, which may run side by side, and afterwards gives it its name."""
-        same_size = _size_of(file.local) == file.size
-        found = look_up(self.session, file.address)[1] if same_size or file.size > KEPT_BYTES else None
-        if found and same_size and _has_blocks(file.local, found):
-            self.count(file.size)
-            yield []
-            return _finish(file.local, file)
-        file.local.parent.mkdir(parents=True, exist_ok=True)
-        with _open_partial(file.local, keep=file.size > KEPT_BYTES) as (name, fd):
-            if found is None:
-                yield [partial(self._fetch_whole, file, fd)]
-            else:
-                yield [partial(self._fetch_block, found, fd, *block) for block in _blocks(found)]
-                os.ftruncate(fd, sum(size for _, size in found.blocks))
-            _finish(name, file)
-            name.replace(file.local)
+        with entered(file.local.parent, file.top) as folder, _open_if_sized(folder, file) as there:
+            found = look_up(self.session, file.address)[1] if there is not None or file.size > KEPT_BYTES else None
+            if found and there is not None and _has_blocks(there, found):
+                self.count(file.size)
+                yield []
+                return _finish(there, file)
+            with _open_partial(folder, file.local, keep=file.size > KEPT_BYTES) as (name, fd):
+                if found is None:
+                    yield [partial(self._fetch_whole, file, fd)]
+                else:
+                    yield [partial(self._fetch_block, found, fd, *block) for block in _blocks(found)]
+                    os.ftruncate(fd, sum(size for _, size in found.blocks))
+                # Some file systems report a failed write only on closing. A second handle hears of it, and keeps the lock.
+                os.close(os.dup(fd))
+                _finish(fd, file)
+                os.replace(name, file.local.name, src_dir_fd=folder, dst_dir_fd=folder)
 
     def _fetch_whole(self, file: Wanted, fd: int) -> None:
         with open(fd, "wb", closefd=False) as out:
@@ -112,16 +116,21 @@ class _Saver:
         raise Damaged(f"the bytes of {found.address} from {start} on do not have their hash")
 
 
-def _finish(name: Path, file: Wanted) -> None:
+def _finish(fd: int, file: Wanted) -> None:
     if file.metadata is not None:
-        apply_attributes(name, file.metadata)
+        apply_attributes(fd, file.metadata)
 
 
-def _size_of(local: Path) -> int | None:
-    with suppress(OSError):
-        if stat.S_ISREG((status := local.lstat()).st_mode):
-            return status.st_size
-    return None
+@contextmanager
+def _open_if_sized(folder: int, file: Wanted) -> Iterator[int | None]:
+    """Gives the local file, if there is a plain one of the right size."""
+    with ExitStack() as opened:
+        fd = None
+        with suppress(OSError):
+            if stat.S_ISREG((status := os.lstat(file.local.name, dir_fd=folder)).st_mode) and status.st_size == file.size:
+                fd = os.open(file.local.name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=folder)
+                opened.callback(os.close, fd)
+        yield fd
 
 
 def _blocks(found: Found) -> Iterator[tuple[int, int, str]]:
@@ -129,10 +138,10 @@ def _blocks(found: Found) -> Iterator[tuple[int, int, str]]:
         yield end - size, end, sha256
 
 
-def _has_blocks(local: Path, found: Found) -> bool:
-    with suppress(OSError), local.open("rb") as file:
-        same = all(_digest(file.fileno(), start, end).hexdigest() == sha256 for start, end, sha256 in _blocks(found))
-        return same and file.seek(0, os.SEEK_END) == sum(size for _, size in found.blocks)
+def _has_blocks(fd: int, found: Found) -> bool:
+    with suppress(OSError):
+        same = all(_digest(fd, start, end).hexdigest() == sha256 for start, end, sha256 in _blocks(found))
+        return same and os.fstat(fd).st_size == sum(size for _, size in found.blocks)
     return False
 
 
@@ -151,31 +160,32 @@ def _written_up_to(fd: int, start: int, end: int) -> int:
 
 
 @contextmanager
-def _open_partial(local: Path, keep: bool) -> Iterator[tuple[Path, int]]:
+def _open_partial(folder: int, local: Path, keep: bool) -> Iterator[tuple[str, int]]:
     """Takes up what an earlier download left, unless another process is at work on that. With `keep` it outlasts a failure."""
     name = partial_name(local)
-    if (fd := _lock(name)) is None:
+    if (fd := _lock(folder, name)) is None:
         name, keep = partial_name(local, os.urandom(8)), False
-        fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666)
+        fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=folder)
     try:
         yield name, fd
     except BaseException as error:
         if not keep or isinstance(error, Damaged) or not os.fstat(fd).st_size:
-            name.unlink(missing_ok=True)
+            with suppress(FileNotFoundError):
+                os.unlink(name, dir_fd=folder)
         raise
     finally:
         os.close(fd)
 
 
-def _lock(name: Path) -> int | None:
+def _lock(folder: int, name: str) -> int | None:
     import fcntl  # Only downloads need a POSIX system.
 
     with suppress(OSError), ExitStack() as unless_kept:
-        fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666)
+        fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666, dir_fd=folder)
         unless_kept.callback(os.close, fd)
         fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
         # Its last writer may have renamed it just before letting go.
-        if os.path.samestat(os.fstat(fd), name.lstat()):
+        if os.path.samestat(os.fstat(fd), os.lstat(name, dir_fd=folder)):
             unless_kept.pop_all()
             return fd
     return None

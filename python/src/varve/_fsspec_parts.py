@@ -1,9 +1,13 @@
 """The file system's open files and its transaction."""
 
+import atexit
 import io
 import os
+import sys
 import tempfile
 import threading
+import warnings
+import weakref
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -59,12 +63,22 @@ def _reopen(fs: Any, path: str, block_size: int, position: int) -> Any:
 
 
 class FileToWrite(io.BufferedIOBase):
-    """It gathers its bytes locally, so a writer may seek and an upload can be repeated, and publishes them when it is closed."""
+    """It gathers its bytes locally, so a writer may seek and an upload can be repeated, and publishes them when it is closed.
+
+    A wrapper closes it in the same way after an exception as without one. So it looks for itself whether one is being
+    handled that was not when it was opened, and then publishes nothing.
+    """
 
     def __init__(self, path: str, mode: str, publish: Callable[[Any], None], deferred: bool) -> None:
         self.path, self.mode, self._deferred, self._pid = path, mode, deferred, os.getpid()
         self._publish: Callable[[Any], None] | None = publish
         self._spool = tempfile.SpooledTemporaryFile(SPOOL_BYTES)  # noqa: SIM115
+        self._handled, self._fatal = sys.exc_info()[1], getattr(sys, "last_value", None)
+        #: Whether it is worth publishing if it is only dropped: it was last used while all was well.
+        self._sound = False
+        #: What its writer holds, if that is a wrapper with a buffer of its own.
+        self.wrapper: Callable[[], Any] | None = None
+        _open_files.add(self)
 
     def writable(self) -> bool:
         return True
@@ -75,29 +89,64 @@ class FileToWrite(io.BufferedIOBase):
     def write(self, data: Any) -> int:
         if self.closed:
             raise Invalid("the file is closed")
-        return self._spool.write(data)
+        try:
+            count = self._spool.write(data)
+            self._spool.flush()  # Or a forked child would write its copy of the buffer too.
+        except OSError:
+            self.discard()  # A wrapper whose last flush fails closes it all the same.
+            raise
+        self._sound = self._exception() is None
+        return count
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         return self._spool.seek(offset, whence)
 
     def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
         if kind is None:
-            self.close()
+            self._close()
         else:
             self.discard()
 
     def __del__(self) -> None:
-        # fsspec's compressors never close the file beneath them. A forked child must not publish its parent's half.
-        if self._pid == os.getpid():
-            self.close()
+        # The compressors of fsspec's OpenFile never close the file beneath them. One that is collected before its wrapper
+        # lacks what that still holds.
+        self._sound &= self.wrapper is None
+        self._dealloc_warn(self)
+        self._close()
+
+    def _dealloc_warn(self, dropped: object) -> None:
+        """Python's own wrappers call this when they are dropped, before they flush and close it."""
+        if self.closed:
+            return
+        if self._pid != os.getpid():  # A forked child must not publish its parent's half.
+            self.discard()
+        elif dropped is self and not self._sound or self._exception():
+            self._give_up()
+
+    def _exception(self) -> BaseException | None:
+        exception = sys.exc_info()[1]
+        return None if exception is self._handled else exception
+
+    def _give_up(self) -> None:
+        self.discard()
+        warnings.warn(f"{self.path} was not published, since its writer did not finish it", RuntimeWarning, stacklevel=1)
 
     def close(self) -> None:
+        if not self.closed and (exception := self._exception()) is not None:
+            self.discard()
+            # From a `with` block it goes on as it would have. One who closes the file in a handler must not think it saved.
+            raise exception
+        self._close()
+
+    def _close(self) -> None:
         super().close()
         if not self._deferred:
             self.commit()
 
     def commit(self) -> None:
         try:
+            if not self.closed and self.wrapper and (wrapper := self.wrapper()) is not None:
+                wrapper.close()
             if self._publish is not None:
                 self._spool.seek(0)
                 self._publish(self._spool)
@@ -105,9 +154,54 @@ class FileToWrite(io.BufferedIOBase):
             self.discard()
 
     def discard(self) -> None:
-        self._publish = None
+        self._publish = self._handled = None
         self._spool.close()
         super().close()
+
+
+_open_files: "weakref.WeakSet[FileToWrite]" = weakref.WeakSet()
+
+
+@atexit.register
+def _drop_files_if_dying() -> None:
+    """Python is about to close them, even if it is ending because of an exception."""
+    for file in list(_open_files):
+        if not file.closed and getattr(sys, "last_value", None) is not file._fatal:
+            file._give_up()
+
+
+class Compressed(io.BufferedIOBase):
+    """A compressor that closes the file beneath it, as fsspec's do not. So its writer hears if that cannot be published."""
+
+    def __init__(self, compressor: Any, file: FileToWrite) -> None:
+        self._compressor, self._file = compressor, file
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        return int(self._compressor.write(data))
+
+    def tell(self) -> int:
+        return int(self._compressor.tell())
+
+    def __del__(self) -> None:
+        self._dealloc_warn(self)
+        self.close()
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        self._file._dealloc_warn(wrapper)
+
+    def close(self) -> None:
+        super().close()
+        if self._file.closed:
+            with suppress(Invalid):
+                self._compressor.close()
+            return
+        try:
+            self._compressor.close()
+        finally:
+            self._file.close()
 
 
 class FileSystemTransaction(fsspec.transaction.Transaction):
@@ -119,14 +213,28 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._lock, self._pid = threading.Lock(), os.getpid()
         self._open: dict[str, Transaction | None] = {}
         self._written: Transaction | None = None
-        self._renewals = ExitStack()
+        self._renewals, self._started = ExitStack(), False
         #: These go into the commit.
         self.message = self.key = ""
         self.on_conflict: OnConflict = ""
         #: The version that it made, if it wrote anything.
         self.version: int | None = None
 
+    def start(self) -> None:
+        if self._started:
+            raise Invalid("transactions cannot be nested, since the end of the inner one would commit a part of the outer")
+        self._started, self._pid = True, os.getpid()
+        super().start()
+
     def locate(self, address: Address, write: bool) -> Address:
+        if self._pid != os.getpid():
+            # The parent commits only what it knows to have been written.
+            txn = self._open.get(address.namespace)
+            if write and (txn is None or txn is not self._written):
+                raise Invalid(
+                    "a forked child can write into fs.transaction only once its parent has; give it a txn.url(…) instead"
+                )
+            return address if txn is None else replace(address, ref=txn.ref)
         with self._lock:
             if address.namespace not in self._open or write and self._open[address.namespace] is None:
                 self._open[address.namespace] = self._begin(address.namespace, write)

@@ -1,20 +1,27 @@
 """A change with its bytes, in a form that can be read again for each attempt."""
 
+import io
+import mmap
 import os
 import shutil
 import stat
 import tempfile
 import threading
+from array import array
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import IO, Any
+
+import google_crc32c
 
 from .changes import Change, Put
 from .errors import Invalid, VarveError
 
 CHUNK_BYTES = 256 << 10
 SPOOL_BYTES = 16 << 20
+
+_RESIZED, _CHANGED = "its size changed while it was being read", "it changed while it was being read"
 
 
 @dataclass(frozen=True)
@@ -38,7 +45,7 @@ class Item:
                 if start > end:
                     break
             if start != end:
-                raise OSError("its size changed while it was being read")
+                raise OSError(_RESIZED)
 
     def section(self, start: int, size: int) -> "Item":
         return Item(Put(self.change.path, b""), size, lambda at: self.read(start + at), is_section=True)
@@ -73,14 +80,15 @@ def _item(put: Put, content: Any, spools: ExitStack) -> Item:
     if isinstance(content, os.PathLike):
         status = os.stat(content)
         if stat.S_ISREG(status.st_mode):
-            return Item(put, status.st_size, lambda start: _path_chunks(content, start))
+            return _held(Item(put, status.st_size, lambda start: _path_chunks(content, start, status)))
         content = spools.enter_context(open(content, "rb"))  # noqa: SIM115
     if not hasattr(content, "read"):
         view = memoryview(content)
         flat = view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
-        return Item(
+        item = Item(
             put, len(flat), lambda start: (bytes(flat[at : at + CHUNK_BYTES]) for at in range(start, len(flat), CHUNK_BYTES))
         )
+        return item if isinstance(flat.obj, bytes) else _held(item)  # An array may be a mapped file.
     if not _seekable(content):
         # A pipe can be read only once, and a retry needs it again.
         spool = spools.enter_context(tempfile.SpooledTemporaryFile(SPOOL_BYTES))  # noqa: SIM115
@@ -89,23 +97,49 @@ def _item(put: Put, content: Any, spools: ExitStack) -> Item:
         content = spool
     start, lock = content.tell(), threading.Lock()
     content.seek(0, os.SEEK_END)
-    return Item(put, max(content.tell() - start, 0), lambda at: _file_chunks(content, start + at, lock))
+    seen = os.fstat(content.fileno()) if isinstance(getattr(content, "raw", content), io.FileIO) else None
+    item = Item(put, max(content.tell() - start, 0), lambda at: _file_chunks(content, start + at, lock, seen))
+    return _held(item) if seen or isinstance(content, mmap.mmap) else item
+
+
+def _held(item: Item) -> Item:
+    """Reads it once now, and holds every later reading to that. Each byte is read again, to be hashed or sent, and if
+    the two readings agree, the source had just those bytes between them."""
+    sums = array("L", map(google_crc32c.value, item.chunks()))
+
+    def read(start: int) -> Iterator[bytes]:
+        first, skipped = divmod(start, CHUNK_BYTES)
+        for index, chunk in enumerate(item.read(start - skipped), first):
+            if index >= len(sums) or len(chunk) != min(CHUNK_BYTES, item.size - index * CHUNK_BYTES):
+                raise OSError(_RESIZED)
+            if google_crc32c.value(chunk) != sums[index]:
+                raise OSError(_CHANGED)
+            yield chunk[skipped:]
+            skipped = 0
+
+    return replace(item, read=read)
 
 
 def _seekable(file: Any) -> bool:
-    return bool(file.seekable()) if hasattr(file, "seekable") else isinstance(file, tempfile.SpooledTemporaryFile)
+    return bool(file.seekable()) if hasattr(file, "seekable") else isinstance(file, tempfile.SpooledTemporaryFile | mmap.mmap)
 
 
-def _path_chunks(path: os.PathLike[str], start: int) -> Iterator[bytes]:
+def _path_chunks(path: os.PathLike[str], start: int, seen: os.stat_result) -> Iterator[bytes]:
     with open(path, "rb") as file:
-        yield from _file_chunks(file, start, threading.Lock())
+        yield from _file_chunks(file, start, threading.Lock(), seen)
 
 
-def _file_chunks(file: IO[bytes], start: int, lock: threading.Lock) -> Iterator[bytes]:
+def _file_chunks(file: IO[bytes], start: int, lock: threading.Lock, seen: os.stat_result | None) -> Iterator[bytes]:
+    """A file on a disk must stay as it was `seen`. That finds a writer which has paused, and so leaves two readings alike."""
     while True:
         with lock:
             file.seek(start)
             chunk = bytes(file.read(CHUNK_BYTES))
+        if seen is not None and stat.S_ISREG(seen.st_mode):
+            if (now := os.fstat(file.fileno())).st_size != seen.st_size:
+                raise OSError(_RESIZED)
+            if now.st_mtime_ns != seen.st_mtime_ns:
+                raise OSError(_CHANGED)
         if not chunk:
             return
         start += len(chunk)

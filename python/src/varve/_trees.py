@@ -5,6 +5,7 @@ import os
 import re
 import stat
 from collections.abc import Collection, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from itertools import count
 from pathlib import Path
 
@@ -61,18 +62,18 @@ def is_link(metadata: Mapping[str, str]) -> bool:
     return stat.S_ISLNK(_mode(metadata))
 
 
-def apply_attributes(file: Path, metadata: Mapping[str, str]) -> None:
+def apply_attributes(fd: int, metadata: Mapping[str, str]) -> None:
     """Whoever may read the file may run it, so the umask has its say."""
-    status, mode = file.stat(), _mode(metadata)
+    status, mode = os.fstat(fd), _mode(metadata)
     if (executable := stat.S_ISREG(mode) and bool(mode & stat.S_IXUSR)) != bool(status.st_mode & stat.S_IXUSR):
-        file.chmod(status.st_mode & 0o666 | ((status.st_mode & 0o444) >> 2 if executable else 0))
+        os.fchmod(fd, status.st_mode & 0o666 | ((status.st_mode & 0o444) >> 2 if executable else 0))
     if time := _TIME.fullmatch(metadata.get("mtime", "")):
-        os.utime(file, ns=(status.st_atime_ns, int(time[1]) * 10**9 + int((time[2] or "").ljust(9, "0")[:9])))
+        os.utime(fd, ns=(status.st_atime_ns, int(time[1]) * 10**9 + int((time[2] or "").ljust(9, "0")[:9])))
 
 
-def partial_name(local: Path, salt: bytes = b"") -> Path:
+def partial_name(local: Path, salt: bytes = b"") -> str:
     """Where a file grows until it is whole. Without salt it is the same each time, so that a repeat finds it."""
-    return local.with_name(f".varve-{hashlib.sha256(os.fsencode(local.name) + salt).hexdigest()[:24]}.partial")
+    return f".varve-{hashlib.sha256(os.fsencode(local.name) + salt).hexdigest()[:24]}.partial"
 
 
 def check_folder(folder: Path, top: Path) -> None:
@@ -84,9 +85,31 @@ def check_folder(folder: Path, top: Path) -> None:
         raise Invalid(f"{folder} leads outside {top}; no file was written")
 
 
+@contextmanager
+def entered(folder: Path, top: Path | None) -> Iterator[int]:
+    """Makes a folder and opens it, by no link below `top`. What is done through the handle stays there, whatever links come."""
+    if top is None or top not in folder.parents:
+        top = folder
+    top.mkdir(parents=True, exist_ok=True)
+    flags = os.O_DIRECTORY | getattr(os, "O_PATH", os.O_RDONLY)
+    fd = os.open(top, flags)
+    try:
+        for step in folder.relative_to(top).parts:
+            top /= step
+            with suppress(FileExistsError):
+                os.mkdir(step, dir_fd=fd)
+            if stat.S_ISLNK(os.lstat(step, dir_fd=fd).st_mode):
+                raise Invalid(f"{top} is a link, and nothing is written through one")
+            outer, fd = fd, os.open(step, flags | os.O_NOFOLLOW, dir_fd=fd)
+            os.close(outer)
+        yield fd
+    finally:
+        os.close(fd)
+
+
 def lay_out(paths: Collection[str], top: Path) -> Iterator[tuple[str, Path]]:
     """Gives each path a place in the folder. A version may have both `a` and `a/b`, and the file then becomes `a~1`, or if
-    that is taken `a~2`, and so on. A download makes its links last, so only one that is there now is in its way."""
+    that is taken `a~2`, and so on."""
     folders = {path[:end] for path in paths for end, letter in enumerate(path) if letter == "/"}
     for folder in folders:
         check_folder(top / f"{folder}/", top)

@@ -88,7 +88,8 @@ class Client:
             raise Invalid(
                 f"cannot publish to {to}: name a namespace, or a branch or transaction and leave the options to its commit"
             )
-        with prepare(changes) as items:
+        # A gateway sees a transaction in use only during a request, and a source may take far longer to read.
+        with self.join(to)._kept_alive() if to.in_transaction else nullcontext(), prepare(changes) as items:
             transfer = Transfer(self._session, sum(item.size for item in items), progress, workers)
             with sent_ahead(self, to, items, protection, transfer) if resume or workers > 1 else nullcontext(items) as rest:
                 if not to.ref:
@@ -265,7 +266,7 @@ class Client:
             ]
         found = {file.path[len(folder) :]: file for file in files}
         return [
-            Wanted(at.with_path(found[path].path), found[path].size, to, found[path].metadata)
+            Wanted(at.with_path(found[path].path), found[path].size, to, found[path].metadata, top=local)
             for path, to in lay_out(found, local)
         ]
 

@@ -1,8 +1,10 @@
 """The fsspec file system for varve://NAMESPACE[@REF]/PATH. It caches no listing, so every answer is fresh."""
 
+import io
 import os
 import shutil
 import threading
+import weakref
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -14,11 +16,13 @@ from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 
 from ._downloads import Wanted, download
-from ._fsspec_parts import FileSystemTransaction, FileToRead, FileToWrite, describe, folder
-from ._trees import check_folder
+from ._fsspec_parts import Compressed, FileSystemTransaction, FileToRead, FileToWrite, describe, folder
+from ._trees import check_folder, entered
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
 from .client import Client
@@ -143,9 +147,10 @@ class VarveFileSystem(AbstractFileSystem):
             if call.top is not None and call.top in Path(lpath).parents:
                 check_folder(Path(lpath) if is_folder else Path(lpath).parent, call.top)
             if is_folder:
-                os.makedirs(lpath, exist_ok=True)
+                with entered(Path(lpath), call.top):
+                    pass
             else:
-                call.downloads.append(Wanted(self._locate(rpath), entry["size"], Path(lpath)))
+                call.downloads.append(Wanted(self._locate(rpath), entry["size"], Path(lpath), top=call.top))
 
     # Writing
 
@@ -211,6 +216,33 @@ class VarveFileSystem(AbstractFileSystem):
         with self._bulk() as call:
             call.changes[at.with_path("")].append(Delete(at.path))
 
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """For a writer it puts on the wrappers itself, so that the file is published just if all of them end well."""
+        if "r" in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        text = {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
+        compression = get_compression(path, compression)
+        file = outer = super().open(path, mode.replace("t", "").replace("b", "") + "b", block_size, cache_options, **options)
+        try:
+            if compression is not None:
+                outer = Compressed(compr[compression](file, mode=mode[0]), file)
+            if "b" not in mode:
+                outer = io.TextIOWrapper(outer, **text)
+        except BaseException:
+            file.discard()
+            raise
+        if outer is not file:
+            file.wrapper = weakref.ref(outer)
+        return outer
+
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if mode == "rb":
             return FileToRead(self, path, self._locate(path), **options)
@@ -229,7 +261,11 @@ class VarveFileSystem(AbstractFileSystem):
 
         file = FileToWrite(path, mode, publish, deferred=not autocommit and not at.ref)
         if old is not None:
-            shutil.copyfileobj(old, file)
+            try:
+                shutil.copyfileobj(old, file)
+            except BaseException:
+                file.discard()
+                raise
         return file
 
     # What they share

@@ -49,7 +49,9 @@ class Transaction:
         #: Once it has committed: its version, and whether an earlier commit with the same key made that.
         self.version: int | None = None
         self.replayed = False
-        self._ended, self._pid = threading.Event(), os.getpid()
+        self._ended, self._pid = False, os.getpid()
+        # It stops the renewals of the present `with` block. One that has lost its commit may have another.
+        self._left = threading.Event()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Transaction, (self._client, self._address, self.base, self._options, self._on_conflict)
@@ -64,19 +66,22 @@ class Transaction:
             self.__enter__()
             yield
         finally:
-            self._ended.set()
+            self._left.set()
 
     def __enter__(self) -> "Transaction":
-        self._pid = os.getpid()
+        self._left.set()
+        self._pid, self._left = os.getpid(), threading.Event()
         if self._address.in_transaction:
-            threading.Thread(target=self._keep_alive, name=f"varve {self.ref}", daemon=True).start()
+            threading.Thread(target=self._keep_alive, args=(self._left,), name=f"varve {self.ref}", daemon=True).start()
         return self
 
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
         # A forked child that leaves the block must not end its parent's transaction.
-        if self._pid != os.getpid() or self._ended.is_set():
+        if self._pid != os.getpid():
             return
         try:
+            if self._ended:
+                return
             if kind is None:
                 self.commit()
             else:
@@ -87,7 +92,7 @@ class Transaction:
             self.abandon()
             raise
         finally:
-            self._ended.set()
+            self._left.set()
 
     def url(self, path: str = "") -> str:
         """Returns the address of a path in the transaction, for fsspec, the command line or a Client."""
@@ -140,12 +145,14 @@ class Transaction:
             conflict.transaction = self.url()
             raise
         self.version, self.replayed = outcome.version, outcome.replayed
-        self._ended.set()
+        self._ended = True
+        self._left.set()
         return outcome
 
     def abort(self) -> None:
         """Ends the transaction, and is safe to repeat. One that has committed is a Conflict."""
-        self._ended.set()
+        self._ended = True
+        self._left.set()
         session, advice = self._client._session, "it is safe to abort it again"
         if self._address.in_transaction:
             session.change(self.namespace, "AbortTransaction", self._request(), advice)
@@ -166,9 +173,9 @@ class Transaction:
     def _request(self) -> Message:
         return {"namespace": self.namespace, "transaction": self.ref}
 
-    def _keep_alive(self) -> None:
+    def _keep_alive(self, left: threading.Event) -> None:
         pause = _SOONEST_RENEWAL
-        while not self._ended.wait(pause):
+        while not left.wait(pause):
             try:
                 pause = max(_SOONEST_RENEWAL, self.renew() / 4)
             except (NotFound, Invalid, Denied):
