@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"os"
 	"os/user"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
@@ -137,4 +139,24 @@ func (a *app) printOutcome(value any, namespace string, outcome client.Outcome, 
 		return fmt.Errorf("the write was applied (%s), but that could not be printed: %w", where, err)
 	}
 	return nil
+}
+
+// askKey returns the version that the command's key has made, if any. The log looks at a key before any condition, so
+// a commit that can never apply finds that out. The changes matter only if the key has no digest to compare.
+func (f *commitFlags) askKey(ctx context.Context, c *client.Client, to client.Address, changes ...client.Change) (client.Outcome, error) {
+	if f.options.Key == "" || to.Ref != "" {
+		return client.Outcome{}, nil
+	}
+	if len(changes) == 0 {
+		changes = append(changes, client.Delete("nothing").IfVersion(math.MaxUint64))
+	}
+	never := client.PublishOptions{Key: f.options.Key, KeyDigest: f.options.KeyDigest, IfHead: new(uint64(math.MaxUint64))}
+	outcome, err := c.Commit(ctx, to.Namespace, changes, never)
+	switch client.Code(err) {
+	case client.Conflict:
+		return client.Outcome{}, nil
+	case client.Unknown:
+		return client.Outcome{}, errs.New(errs.Unavailable, "the namespace did not say whether the key has been used")
+	}
+	return outcome, err
 }

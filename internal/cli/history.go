@@ -149,13 +149,17 @@ func (a *app) rollbackCommand() *cobra.Command {
 			if from.Ref == "" || from.InTransaction() {
 				return invalid("say which version or snapshot to go back to, as in %s%s@v42", client.Scheme, from.Namespace)
 			}
+			head, restore := client.Address{Namespace: from.Namespace}, client.Restore(asFolder(from).Path, from.Ref)
 			if err := checkRollback(ctx, c, from); err != nil {
-				return err
+				// The folder may be gone because this is a repeat.
+				earlier, keyErr := f.askKey(ctx, c, head, restore)
+				if !earlier.Replayed {
+					return cmp.Or(keyErr, err)
+				}
+				return a.printOutcome(earlier, head.Namespace, earlier, "")
 			}
-			from = asFolder(from)
-			f.options.Message = cmp.Or(f.options.Message, "roll back to "+from.String())
-			changes := []client.Change{client.Restore(from.Path, from.Ref)}
-			return a.commit(ctx, c, client.Address{Namespace: from.Namespace}, batch{changes: changes}, &f)
+			f.options.Message = cmp.Or(f.options.Message, "roll back to "+asFolder(from).String())
+			return a.commit(ctx, c, head, batch{changes: []client.Change{restore}}, &f)
 		}))
 	command.Long = `Make a new version in which the namespace, or one folder, is just what it was at a version or snapshot.
 No bytes move, and no history is lost: the versions in between stay, so a rollback can itself be rolled back.`

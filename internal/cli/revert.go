@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -44,11 +45,21 @@ type reversal struct {
 }
 
 func (a *app) revert(ctx context.Context, c *client.Client, commit client.Address, f *commitFlags) error {
+	head := client.Address{Namespace: commit.Namespace, Path: commit.Path}
+	if f.options.Key != "" {
+		// By the time of a repeat, a ref such as ~0 means another commit, or the commit has expired.
+		digest := sha256.Sum256([]byte("revert " + commit.Ref + "/" + commit.Path))
+		f.options.KeyDigest = digest[:]
+	}
+	if earlier, err := f.askKey(ctx, c, head); err != nil {
+		return err
+	} else if earlier.Replayed {
+		return a.printOutcome(earlier, head.Namespace, earlier, "")
+	}
 	page, err := c.List(ctx, commit, client.ListOptions{Limit: 1})
 	if err != nil {
 		return err
 	}
-	head := client.Address{Namespace: commit.Namespace, Path: commit.Path}
 	r := reversal{head: head, before: head.Pin(max(page.At, 1) - 1), after: head.Pin(page.At)}
 	_, release := hold(ctx, c, r.before)
 	defer release()

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -45,21 +44,4 @@ func (s *syncer) digest(ctx context.Context, folder string, blockSize int64) ([]
 		}
 	}
 	return sum.Sum(nil), nil
-}
-
-// askKey returns the version that the sync's key has made, if any. The log looks at a key before any condition,
-// so a commit that can never apply finds that out.
-func (s *syncer) askKey(ctx context.Context, c *client.Client, to client.Address) (client.Outcome, error) {
-	if s.options.Key == "" || to.Ref != "" {
-		return client.Outcome{}, nil
-	}
-	never := client.PublishOptions{Key: s.options.Key, KeyDigest: s.options.KeyDigest, IfHead: new(uint64(math.MaxUint64))}
-	outcome, err := c.Commit(ctx, to.Namespace, []client.Change{client.Delete("nothing").IfVersion(math.MaxUint64)}, never)
-	switch client.Code(err) {
-	case client.Conflict:
-		return client.Outcome{}, nil
-	case client.Unknown:
-		return client.Outcome{}, errs.New(errs.Unavailable, "the namespace did not say whether the key has been used")
-	}
-	return outcome, err
 }

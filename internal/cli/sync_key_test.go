@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
 )
 
 func TestASyncThatIsRepeatedWithItsKeyGivesTheSameVersion(t *testing.T) {
@@ -57,4 +59,23 @@ func TestASyncInWhichNothingDiffersStillHeedsItsKey(t *testing.T) {
 	}
 	s.want(3, "sync", dir, "varve://tiles/data", "--key", "new", "--if-head", "0")
 	s.holds("varve://tiles", "data/a=1")
+}
+
+func TestARevertOrRollbackThatIsRepeatedWithItsKeyGivesTheSameVersion(t *testing.T) {
+	s := newShell(t)
+	s.put("a", "1")
+	for _, command := range [][]string{{"revert", "varve://tiles@~0"}, {"rollback", "varve://tiles@v1/july"}} {
+		t.Run(command[0], func(t *testing.T) {
+			s.t = t
+			version := s.put("july/"+command[0], "1") + 1
+			for _, replayed := range []bool{false, true} {
+				if got := result[client.Outcome](s, append(command, "--key", command[0])...); got.Version != version || got.Replayed != replayed {
+					t.Errorf("it gave %+v, want version %d", got, version)
+				}
+			}
+			s.want(2, command[0], "varve://tiles@v1", "--key", command[0])
+		})
+	}
+	s.t = t
+	s.want(4, "rollback", "varve://tiles@v1/july", "--key", "unused")
 }

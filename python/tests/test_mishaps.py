@@ -292,3 +292,10 @@ def test_a_link_that_is_made_during_a_download_is_not_followed(client, behind, p
         else:
             fsspec.filesystem("varve", workers=1, **behind.storage_options).get(f"{ns}/", str(down), recursive=True)
     assert os.listdir(outside) == []
+
+
+def test_a_revert_of_the_last_commit_that_is_repeated_with_its_key_gives_the_same_version(client, ns):
+    client.put(f"{ns}/a", b"1")
+    assert [client.revert(f"{ns}@~0", key="k") for _ in range(2)] == [varve.Outcome(2, False), varve.Outcome(2, True)]
+    with pytest.raises(varve.Invalid):
+        client.revert(f"{ns}@v2", key="k")

@@ -1,22 +1,42 @@
 """Undoing one commit."""
 
-from collections.abc import Mapping
+import hashlib
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING
 
+from ._publish import Publish, commit_options
+from ._sources import Item
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete
-from .errors import Conflict, Invalid, NoSuchFile, NotFound
+from .errors import Conflict, Invalid, NoSuchFile, NotFound, Unavailable, Unknown
 from .records import Outcome
 
 if TYPE_CHECKING:
     from .client import Client
 
+_NO_VERSION = 2**64 - 1
+
 
 def revert(client: "Client", at: Address, message: str, author: str, key: str) -> Outcome:
     if not at.ref or client._may_change(at):
         raise Invalid(f"say which commit to undo, as in {at.namespace}@v42, or @~0 for the last")
+
+    def commit(changes: Sequence[Change], message: str, if_head: int | None = None) -> Outcome:
+        options = commit_options(message, author, key, if_head)
+        if key:
+            # By the time of a repeat, a ref such as ~0 means another commit. The command line makes the same digest.
+            options["key_digest"] = hashlib.sha256(f"revert {at.ref}/{at.path}".encode(errors="replace")).digest()
+        return Publish(client._session, Address(at.namespace), list(map(Item, changes)), options, lambda _: None).run("")
+
+    if key:
+        # The log looks at a key before any condition, so a commit that can never apply finds out whether this is a repeat.
+        try:
+            with suppress(Conflict):
+                return commit([Delete("nothing", if_version=_NO_VERSION)], "", _NO_VERSION)
+        except Unknown:
+            raise Unavailable("the namespace did not say whether the key has been used; nothing was applied") from None
     version, head = client._base(at), replace(at, ref="")
     before, after = head.pin(max(version, 1) - 1), head.pin(version)
 
@@ -27,7 +47,7 @@ def revert(client: "Client", at: Address, message: str, author: str, key: str) -
             else Copy(path, path, source_ref=before.ref, if_version=versions[path])
             for path, kind in kinds.items()
         ]
-        return client.publish(at.namespace, changes, message=message or f"revert {after}", author=author, key=key)
+        return commit(changes, message or f"revert {after}")
 
     with client.pinned(before):
         if not (kinds := _differences(client, before, after.ref)):
