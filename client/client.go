@@ -82,7 +82,8 @@ func LoadConfig(file string) (Config, error) {
 		return config, errs.New(Invalid, `%s lists no "endpoints"`, file)
 	}
 	if config.CAFile != "" && !filepath.IsAbs(config.CAFile) {
-		config.CAFile = filepath.Join(filepath.Dir(file), config.CAFile)
+		folder, _ := filepath.Split(file) // Dir and Join would take link/.. for the folder that holds the link.
+		config.CAFile = folder + config.CAFile
 	}
 	return config, nil
 }

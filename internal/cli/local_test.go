@@ -70,3 +70,15 @@ func TestALinkThatIsMadeDuringADownloadIsNotFollowed(t *testing.T) {
 		t.Errorf("the folder holds %q", got)
 	}
 }
+
+func TestAConfigTrustsTheAuthorityThatIsReallyBesideIt(t *testing.T) {
+	dir := folderOf(t, map[string]string{
+		"runs/logs/log": "", "runs/config.json": `{"endpoints": ["a:1"], "ca_file": "ca.pem"}`, "runs/ca.pem": "meant", "home/ca.pem": "other",
+	})
+	must(t, os.Symlink("../runs/logs", dir+"/home/latest"))
+	config, err := client.LoadConfig(dir + "/home/latest/../config.json")
+	must(t, err)
+	if trusted, err := os.ReadFile(config.CAFile); string(trusted) != "meant" {
+		t.Errorf("it trusts %q (%v)", trusted, err)
+	}
+}
