@@ -12,5 +12,5 @@ To compare the folder with the key's version instead would have needed no new fi
 **Tests.** `TestASyncThatIsRepeatedWithItsKeyGivesTheSameVersion`, `TestASyncInWhichNothingDiffersStillHeedsItsKey`, `TestARevertOrRollbackThatIsRepeatedWithItsKeyGivesTheSameVersion`,
 and the last in `python/tests/test_mishaps.py`.
 
-**Cost.** **The wire format and the log change:** `CommitOptions` has the field 105, which an older build would ignore, and so apply such an entry differently. Old entries and rows mean what they did.
+**Cost.** **The wire format and the log change:** `CommitOptions` has the field 105, which an older gateway refuses, and an older replica would ignore, and so apply such an entry differently. Old entries and rows mean what they did.
 A key that an older `sync` or `revert` used is `invalid` when the new one repeats it, and the error names its version. With a key, `sync` hashes every local file, and both make one more log entry.

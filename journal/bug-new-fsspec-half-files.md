@@ -15,6 +15,7 @@
 **What is left.** A file that is never closed, and is dropped after its exception was caught, looks just like `json.dump(x, fs.open(p, "w"))`, and is published. To discard both was considered.
 That would also lose the compressed files of `fsspec.open(…).open()` which were closed properly, since fsspec leaves those to the collector too.
 `simplecache::` uploads with an ordinary `put`, which cannot be told from a job's own in a handler.
+`TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows both, as expected failures.
 
 **Tests.** In `python/tests/test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on.
 

@@ -138,7 +138,7 @@ func (s shell) outlast(ttl time.Duration, meanwhile func()) {
 }
 
 func TestATransactionLastsWhileACommandUsesIt(t *testing.T) {
-	const ttl = 10 * time.Second
+	const ttl = 20 * time.Second
 	s := newShell(t)
 	s.put("a", "1")
 	begin := func() *client.Transaction {
@@ -150,8 +150,8 @@ func TestATransactionLastsWhileACommandUsesIt(t *testing.T) {
 	input, producer := io.Pipe()
 	wait := s.start(t.Context(), input, io.Discard, io.Discard, "put", "-", underPut.Address("job.log").String())
 	s.outlast(ttl+time.Second, func() {
-		for range s.client.Diff(t.Context(), "tiles", client.DiffOptions{FromRef: underDiff.Ref}) {
-			t.Error("a diff from the transaction failed, or found a difference")
+		for d, err := range s.client.Diff(t.Context(), "tiles", client.DiffOptions{FromRef: underDiff.Ref}) {
+			t.Errorf("a diff from the transaction gave %+v, %v", d, err)
 		}
 	})
 	must(t, producer.Close())

@@ -5,9 +5,9 @@ import gc
 import io
 import mmap
 import os
+import pickle
 import subprocess
 import sys
-import time
 
 import fsspec
 import numpy
@@ -259,11 +259,10 @@ def test_a_forked_child_neither_publishes_nor_spoils_its_parent_s_file(client, f
 
 
 def test_a_transaction_lasts_while_a_write_waits_for_its_pipe(client, ns):
-    txn, idle = client.transaction(ns, ttl=8), client.transaction(ns, ttl=9)
+    txn, idle = client.transaction(ns, ttl=15), client.transaction(ns, ttl=16)
 
     class Slow:
         def read(self, _):
-            time.sleep(9)
             eventually(lambda: client.namespace(ns).transactions < 2)
             return b""
 
@@ -292,6 +291,16 @@ def test_a_link_that_is_made_during_a_download_is_not_followed(client, behind, p
         else:
             fsspec.filesystem("varve", workers=1, **behind.storage_options).get(f"{ns}/", str(down), recursive=True)
     assert os.listdir(outside) == []
+
+
+def test_a_worker_gets_no_other_contents_for_a_file_that_is_open_on_a_branch(client, fs, ns):
+    branch = client.create_branch(ns, "work")
+    branch.put("a", b"first")
+    with fs.open(branch.url("a")) as file:
+        assert pickle.loads(pickle.dumps(file)).read() == b"first"
+        branch.put("a", b"other")
+        with pytest.raises(varve.Conflict):
+            pickle.loads(pickle.dumps(file)).read()
 
 
 def test_a_revert_of_the_last_commit_that_is_repeated_with_its_key_gives_the_same_version(client, ns):

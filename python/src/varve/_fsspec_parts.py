@@ -50,14 +50,17 @@ class FileToRead(fsspec.spec.AbstractBufferedFile):
     def __reduce__(self) -> tuple[Any, ...]:
         # A worker must get the same contents, and not whatever is newest by then.
         address = self._found.address
-        return _reopen, (self.fs, f"{address.host}/{address.path}", self.blocksize, self.loc)
+        return _reopen, (self.fs, f"{address.host}/{address.path}", self._found.etag, self.size, self.blocksize, self.loc)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return b"".join(Download(self.fs.client._session, self._found, start, min(end, self.size)).chunks())
 
 
-def _reopen(fs: Any, path: str, block_size: int, position: int) -> Any:
+def _reopen(fs: Any, path: str, etag: str, size: int, block_size: int, position: int) -> Any:
     file = fs.open(path, block_size=block_size)
+    # A branch or a transaction has no version to stay at. It is the reads that then fail, as the first process's do.
+    file._found = replace(file._found, etag=etag)
+    file.size = file.cache.size = size
     file.seek(position)
     return file
 

@@ -1,0 +1,24 @@
+package python
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/test/harness"
+)
+
+func TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear(t *testing.T) {
+	t.Parallel()
+	script := install(t, harness.Start(t, harness.Options{Nodes: 1})).command(t, "tests/unheard_exceptions.py")
+	var said strings.Builder
+	script.Stderr = &said
+	published, err := script.Output()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, &said)
+	}
+	knownbug.Expect(t, "fsspec-dropped-file", strings.Contains(string(published), "dropped half\n"),
+		"a file that is never closed, and is dropped after its exception was caught, is published in part")
+	knownbug.Expect(t, "fsspec-simplecache", strings.Contains(string(published), "cached half\n"),
+		"simplecache:: uploads the part that was written before an exception")
+}
