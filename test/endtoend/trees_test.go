@@ -149,8 +149,10 @@ func globsChooseFiles(t *testing.T, s shell) {
 			wantPlanted(t, copied, strings.Fields(test.want)...)
 		}
 	}
-	wantJSON(t, s.run("sync", "--delete", "--include", "*.tif", t.TempDir(), "~/all"), object{"deleted": 3})
-	wantJSON(t, s.run("du", "~/all"), object{"files": 4})
+	s.run("sync", "--delete", "--include", "*.tif", t.TempDir(), "~/all").Fails(t, client.Invalid)
+	wantJSON(t, s.run("du", "~/all"), object{"files": 7})
+	wantJSON(t, s.run("sync", "--delete", "--include", "*.tif", plant(t, t.TempDir(), "new.tif"), "~/all"), object{"deleted": 3, "added": 1})
+	wantJSON(t, s.run("du", "~/all"), object{"files": 5})
 	s.run("get", "-r", "--include", "[", "~/all", t.TempDir()).Fails(t, client.Invalid)
 	s.run("get", "--include", "a", "~/all/a.txt", t.TempDir()).Fails(t, client.Invalid)
 }
