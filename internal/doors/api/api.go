@@ -139,6 +139,12 @@ func readRequest(w http.ResponseWriter, r *http.Request, request proto.Message, 
 	if r.Method != http.MethodPost {
 		return errs.New(errs.Invalid, "a method is called with POST")
 	}
+	if r.URL.RawQuery != "" {
+		return errs.New(errs.Invalid, "a method takes no query; all that it is told goes in its body")
+	}
+	if err := checkHeaders(r, "a method's conditions and its key go in its body"); err != nil {
+		return err
+	}
 	body, err := io.ReadAll(io.LimitReader(patient.Body(w, r), maxBytes+1))
 	binary := r.Header.Get("Content-Type") == varvepb.ContentType
 	switch {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -22,6 +23,8 @@ import (
 )
 
 func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Caller, address string) error {
+	// Whatever its ref, an address can come to mean another file, or none. A cache that keeps one must ask again.
+	w.Header().Set("Cache-Control", "no-cache")
 	where, path, _ := strings.Cut(address, "/")
 	namespace, ref, err := splitRef(where)
 	if err != nil {
@@ -32,27 +35,28 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return err
 	}
 	d.nameGateways(w, namespace)
-	asked := r.Header.Get("Range")
-	part, err := gateway.ParseRange(asked)
-	if err != nil {
+	if _, _, err := readQuery(r); err != nil {
 		return err
 	}
-	open := d.gateway.Open
-	if r.Method == http.MethodHead {
-		open = d.gateway.Peek
-	}
-	etag := strings.Trim(r.Header.Get("If-Match"), `"*`)
-	download, err := open(caller.Context(r.Context()), gateway.Address{Namespace: namespace, Ref: ref, Path: path, Range: part, Etag: etag})
+	download, partial, err := d.openFile(r, caller, gateway.Address{Namespace: namespace, Ref: ref, Path: path})
 	if err != nil {
 		return err
 	}
 	defer download.Close()
-	if asked != "" && download.Length == 0 {
+	if match := r.Header.Get("If-Match"); match != "" && !lists(match, download.File.Etag, false) {
+		return errs.New(errs.Conflict, "%q has other contents than it had", path)
+	}
+	if lists(r.Header.Get("If-None-Match"), download.File.Etag, true) {
+		describeFile(w.Header(), download)
+		w.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	if partial && download.Length == 0 {
 		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", download.File.Size))
 		writeError(w, r, http.StatusRequestedRangeNotSatisfiable, errs.New(errs.Invalid, "the range lies outside the file's %d bytes", download.File.Size))
 		return nil
 	}
-	reply := &fileReply{w: w, download: download, partial: asked != "", allowed: allowed}
+	reply := &fileReply{w: w, download: download, partial: partial, allowed: allowed}
 	if r.Method == http.MethodGet {
 		err = download.Send(r.Context(), reply)
 	}
@@ -66,6 +70,30 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 		panic(http.ErrAbortHandler)
 	}
 	return errs.From(err, errs.Unavailable)
+}
+
+// openFile opens the range that is asked for, or the whole file if that is not the one which If-Range names. A date names none.
+func (d *door) openFile(r *http.Request, caller access.Caller, a gateway.Address) (download *gateway.Download, partial bool, err error) {
+	if err := checkReadHeaders(r); err != nil {
+		return nil, false, err
+	}
+	asked, ctx, open := r.Header.Get("Range"), caller.Context(r.Context()), d.gateway.Open
+	if r.Method == http.MethodHead {
+		open = d.gateway.Peek
+	}
+	if a.Range, err = gateway.ParseRange(asked); err != nil {
+		return nil, false, err
+	}
+	if download, err = open(ctx, a); err != nil || asked == "" {
+		return download, false, err
+	}
+	if same := r.Header.Get("If-Range"); same == "" || strings.Trim(same, `"`) == download.File.Etag {
+		return download, true, nil
+	}
+	download.Close()
+	a.Range = gateway.Range{Length: math.MaxUint64}
+	download, err = open(ctx, a)
+	return download, false, err
 }
 
 // fileReply holds its headers back until there are verified bytes to send, so that an early failure
@@ -94,6 +122,16 @@ func (f *fileReply) start() {
 	d, h := f.download, f.w.Header()
 	h.Set("Content-Type", cmp.Or(d.File.ContentType, "application/octet-stream"))
 	h.Set("Content-Length", strconv.FormatUint(d.Length, 10))
+	describeFile(h, d)
+	if !f.partial {
+		f.w.WriteHeader(http.StatusOK)
+		return
+	}
+	h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", d.Offset, d.Offset+d.Length-1, d.File.Size))
+	f.w.WriteHeader(http.StatusPartialContent)
+}
+
+func describeFile(h http.Header, d *gateway.Download) {
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Last-Modified", time.UnixMilli(d.File.ModifiedUnixMs).UTC().Format(http.TimeFormat))
 	h.Set("Etag", `"`+d.File.Etag+`"`)
@@ -108,12 +146,6 @@ func (f *fileReply) start() {
 		}
 		h.Set(varvepb.HeaderMetadata, values.Encode())
 	}
-	if !f.partial {
-		f.w.WriteHeader(http.StatusOK)
-		return
-	}
-	h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", d.Offset, d.Offset+d.Length-1, d.File.Size))
-	f.w.WriteHeader(http.StatusPartialContent)
 }
 
 func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Caller, address string) error {
@@ -148,13 +180,8 @@ func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 }
 
 func describePut(r *http.Request, query url.Values, path string) (*varvepb.Change, *varvepb.CommitOptions, error) {
-	for _, name := range []string{"If-Match", "If-None-Match", "Content-Range"} {
-		if r.Header.Get(name) != "" {
-			return nil, nil, errs.New(errs.Invalid, "a PUT does not take %s; its conditions are if_absent, if_version and if_head", name)
-		}
-	}
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "identity") {
-		return nil, nil, errs.New(errs.Invalid, "a PUT does not take Content-Encoding: the body is stored as it is, so decode it first, or leave the header out")
+	if err := checkHeaders(r, "its conditions are if_absent, if_version and if_head", varvepb.HeaderIdempotencyKey, varvepb.HeaderSHA256); err != nil {
+		return nil, nil, err
 	}
 	metadata, err := url.ParseQuery(r.Header.Get(varvepb.HeaderMetadata))
 	put := &varvepb.Put{ContentType: r.Header.Get("Content-Type"), Metadata: map[string]string{}}

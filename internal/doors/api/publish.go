@@ -30,6 +30,9 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if err != nil {
 		return err
 	}
+	if err := checkHeaders(r, "its conditions and its key go in its parts"); err != nil {
+		return err
+	}
 	arrived := func() {}
 	if query.Has("hold") {
 		var cancel func()
@@ -102,9 +105,14 @@ func readQuery(r *http.Request, known ...string) (url.Values, int64, error) {
 	}
 	found := 0
 	for _, name := range known {
-		found += min(1, len(query[name]))
+		if len(query[name]) > 1 {
+			return nil, 0, errs.New(errs.Invalid, "the query gives %s more than once", name)
+		}
+		found += len(query[name])
 	}
-	if found != len(query) {
+	if found != len(query) && len(known) == 0 {
+		return nil, 0, errs.New(errs.Invalid, "a read takes no query; a version goes after the namespace, as in tiles@v7")
+	} else if found != len(query) {
 		return nil, 0, errs.New(errs.Invalid, "the query may hold only %v", known)
 	}
 	if query.Has("bytes") {

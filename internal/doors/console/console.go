@@ -85,12 +85,27 @@ func (d *door) handle(serve func(*visit) error) http.Handler {
 		v.Ref, v.Path = strings.TrimSpace(v.Value("at")), v.Value("path")
 		err := v.identify()
 		if err == nil {
+			err = checkConditions(r)
+		}
+		if err == nil {
 			err = serve(v)
 		}
 		if err != nil {
 			v.showFailure("error", err)
 		}
 	})
+}
+
+func isCondition(header string) bool { return strings.HasPrefix(header, "If-") }
+
+// checkConditions refuses those of a form, which would be dropped.
+func checkConditions(r *http.Request) error {
+	for name := range r.Header {
+		if r.Method == http.MethodPost && isCondition(name) {
+			return errs.New(errs.Invalid, "a form does not take %.40s", name)
+		}
+	}
+	return nil
 }
 
 // Value returns a field of the query or the form.

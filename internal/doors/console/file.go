@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"mime"
 	"net/http"
 	"path"
@@ -80,7 +81,7 @@ func (v *visit) readText(ref string, cut bool) (text string, err error) {
 		}
 	}()
 	answer := &reply{}
-	if err := v.read(answer, ref, fmt.Sprintf("bytes=0-%d", maxTextBytes-1)); err != nil {
+	if err := v.read(answer, ref, http.Header{"Range": {fmt.Sprintf("bytes=0-%d", maxTextBytes-1)}}); err != nil {
 		return "", err
 	}
 	data := answer.held.Bytes()
@@ -93,7 +94,7 @@ func (v *visit) readText(ref string, cut bool) (text string, err error) {
 	return string(data), nil
 }
 
-func (v *visit) read(answer *reply, ref, byteRange string) error {
+func (v *visit) read(answer *reply, ref string, header http.Header) error {
 	// They are joined into one address, which must come apart the same way.
 	if _, err := names.ParseRef(ref); cmp.Or(err, names.CheckNamespace(v.Namespace)) != nil {
 		return errs.New(errs.Invalid, "the link to this file is broken")
@@ -101,9 +102,7 @@ func (v *visit) read(answer *reply, ref, byteRange string) error {
 	where := strings.TrimSuffix(v.Namespace+"@"+ref, "@")
 	return v.ask(answer, func() *http.Request {
 		request := v.request(v.r.Method, "files/"+where+"/"+v.Path, nil)
-		request.Header.Set("Range", byteRange)
-		// A download that is resumed gets the rest of the same bytes, or a conflict.
-		request.Header.Set("If-Match", v.r.Header.Get("If-Range"))
+		maps.Copy(request.Header, header)
 		return request
 	})
 }
@@ -119,7 +118,13 @@ func imageType(name, claimed string) string {
 	return ""
 }
 
+// download leaves its range and its conditions to the API. One that is resumed gets the rest of the same bytes, or a conflict.
 func (v *visit) download() error {
+	asked := v.r.Header.Clone()
+	maps.DeleteFunc(asked, func(name string, _ []string) bool { return name != "Range" && !isCondition(name) })
+	if asked["If-Range"] != nil && asked["If-Match"] == nil {
+		asked["If-Match"] = asked["If-Range"]
+	}
 	return v.read(&reply{pass: func(status int, header http.Header) io.Writer {
 		for _, name := range []string{"Content-Length", "Content-Range", "Accept-Ranges", "Etag"} {
 			v.w.Header()[name] = header[name]
@@ -127,7 +132,7 @@ func (v *visit) download() error {
 		v.attach(path.Base(v.Path), imageType(v.Path, header.Get("Content-Type")))
 		v.w.WriteHeader(status)
 		return patient.Writer(v.w)
-	}}, v.Ref, v.r.Header.Get("Range"))
+	}}, v.Ref, asked)
 }
 
 // attach makes a reply one that a browser saves, or draws in an <img>, where no script runs. The sandbox is for one that opens it all the same.

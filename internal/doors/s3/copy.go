@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -45,7 +44,7 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 	if s.Download, err = r.openVersion(r.gateway.Peek, s.address(detail), versionID); err != nil {
 		return nil, err
 	}
-	if checkRead(s.Download, utils.ParsePreconditionHeaders(r.view, utils.WithCopySource())) != nil {
+	if r.checkRead(s.Download, copySourcePrefix) != nil {
 		return nil, s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	}
 	r.setVersionID("X-Amz-Copy-Source-Version-Id", s.File.Version)

@@ -34,9 +34,6 @@ func (r *request) deleteObject() error {
 		Key: r.key, VersionId: r.query.Get("versionId"),
 		ETag: r.Header.Get("If-Match"), LastModifiedTime: r.Header.Get("X-Amz-If-Match-Last-Modified-Time"), Size: r.Header.Get("X-Amz-If-Match-Size"),
 	}
-	if r.Header["If-None-Match"] != nil || r.Header["If-Unmodified-Since"] != nil {
-		return notImplemented("that condition on a deletion")
-	}
 	version, err := r.deleteAll([]*deletion{d})
 	if version != 0 {
 		r.setVersionID(headerVersionID, version)

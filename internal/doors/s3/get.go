@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/net/http/httpguts"
 
@@ -39,13 +37,6 @@ func (r *request) find(open opener, a gateway.Address) (*gateway.Download, error
 
 // modified is in whole seconds, as the dates are that it is compared with.
 func modified(d *gateway.Download) time.Time { return time.Unix(d.File.ModifiedUnixMs/1000, 0).UTC() }
-
-func checkRead(d *gateway.Download, conditions utils.ConditionalHeaders) error {
-	if since := conditions.IfUnmodeSince; since != nil {
-		conditions.IfUnmodeSince = new(since.Add(time.Nanosecond)) // The library takes that very second for a later one.
-	}
-	return backend.EvaluatePreconditions(d.Object().Etag, modified(d), backend.PreConditions(conditions))
-}
 
 // objectReply holds its headers back until there are verified bytes to send, so that an early failure can still be an error.
 type objectReply struct {
@@ -80,7 +71,7 @@ func (r *request) getObject() error {
 	r.setAt(d.At)
 	r.setVersionID(headerVersionID, d.File.Version)
 	r.w.Header().Set("Last-Modified", modified(d).Format(http.TimeFormat))
-	if err := checkRead(d, utils.ParsePreconditionHeaders(r.view)); err != nil {
+	if err := r.checkRead(d, ""); err != nil {
 		return err
 	}
 	if reply.partial && d.Length == 0 {

@@ -131,5 +131,5 @@ func (r *request) checkSupported(op *operation) error {
 			return notImplemented("%s: %.80q", name, values[0])
 		}
 	}
-	return nil
+	return r.checkConditions(op)
 }

@@ -128,8 +128,6 @@ func errRace() error {
 func (r *request) addConditions(change *pb.Change) error {
 	match, noneMatch := utils.ParsePreconditionMatchHeaders(r.view)
 	switch {
-	case r.Header["If-Modified-Since"] != nil || r.Header["If-Unmodified-Since"] != nil:
-		return notImplemented("a date as the condition of a write")
 	case match == nil && noneMatch == nil:
 		return nil
 	case match == nil && *noneMatch == "*":
@@ -145,7 +143,7 @@ func (r *request) addConditions(change *pb.Change) error {
 		return err
 	case match != nil && !matches(*match, d):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
-	case noneMatch != nil && matches(*noneMatch, d):
+	case noneMatch != nil && matchesWeakly(*noneMatch, d):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 	}
 	ifUnchanged(change, d.File)

@@ -90,6 +90,10 @@ func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		w.WriteHeader(http.StatusContinue)
 	}
 	w.Header().Set(headerRequestID, utils.NewS3RequestID())
+	if req.Header["Authorization"] == nil {
+		// A proxy may keep such a reply, and would guess for how long. An object's own Cache-Control takes this one's place.
+		w.Header().Set("Cache-Control", "no-cache")
+	}
 	if err := r.serve(); err != nil {
 		WriteError(w, req, err)
 	}
