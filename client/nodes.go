@@ -151,14 +151,14 @@ func (c *Client) patiently(ctx context.Context, method string, in request, out r
 	}
 }
 
-// order makes a change to a node that is safe to repeat. A refusal is judged on the root's newest map, in which
-// an earlier attempt would show, so it is reported as it is.
+// order makes a change to a node that is safe to repeat. No refusal ends a doubt: the earlier attempt may still be on its
+// way, and be judged on another map.
 func (c *Client) order(ctx context.Context, method string, in request, out reply) error {
 	f, doubt := c.anywhere().run(ctx, c.patiently(ctx, method, in, out))
 	switch {
 	case f == nil:
 		return nil
-	case doubt && f.passing():
+	case doubt:
 		return unknown(f.err, "look at `varve node ls`, or repeat it")
 	}
 	return f.err

@@ -140,10 +140,15 @@ func (c *Client) Root(ctx context.Context, command *clusterpb.Command) (*cluster
 	if c.maps.Map().Epoch() < result.Epoch {
 		_, _ = c.Refresh(ctx) // The command stands either way, and the map also spreads by itself.
 	}
-	if result.Error != nil {
-		return nil, result.Error
+	switch {
+	case result.Error == nil:
+		return result, nil
+	case bool(s.doubt):
+		// The root records no outcomes, so a copy that arrives late is judged anew.
+		return nil, errs.New(errs.Unknown, "the root group refused the change (%s), but an earlier copy of it had no answer, and may or may not be applied. "+
+			"It is safe to ask again", result.Error.Message)
 	}
-	return result, nil
+	return nil, result.Error
 }
 
 // Refresh brings this node's map up to the root's, and says which node leads the root.
