@@ -114,6 +114,10 @@ func (s *Server) lead(ctx context.Context) {
 			var slice background.Slice
 			for _, r := range s.agenda.take() {
 				slice.GiveWay()
+				if r.now().SealIndex != 0 && !r.removing {
+					r.removing = true
+					s.running.Go(func() { s.finishRemoval(ctx, r) })
+				}
 				s.attend(r)
 			}
 		}

@@ -26,6 +26,8 @@ type replica struct {
 	alarm    *time.Timer
 	// The ticks have found that news up to passedEpoch does not concern the rows as of the entry passedAt.
 	passedAt, passedEpoch uint64
+	// removing is set once the ticks have found it sealed.
+	removing bool
 
 	mu       sync.Mutex
 	progress namespace.Progress

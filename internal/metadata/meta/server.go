@@ -120,6 +120,9 @@ func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machi
 		return nil, err
 	}
 	s.replicas.Store(group, r)
+	if r.now().SealIndex != 0 {
+		s.agenda.add(r) // It may never apply another entry.
+	}
 	return r, nil
 }
 

@@ -86,6 +86,9 @@ type Progress struct {
 	RecodableBytes, RecodablePackBytes uint64
 	// Raising says that blocks may be weaker than the settings ask, and a Survey finds them.
 	Raising bool
+	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
+	SealIndex   uint64
+	HadSnapshot bool
 }
 
 // TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
@@ -105,7 +108,7 @@ func (m *Machine) Progress() Progress {
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
 		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex,
 	}
-	if h.SealIndex == 0 {
+	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.dueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0
 		p.DueMs, p.AdvanceMs = collectionTimes(h)
