@@ -38,6 +38,8 @@ type Config struct {
 	SecretKey string `json:"secret_key,omitempty"`
 	// CAFile holds, in PEM, the authorities that the gateways' certificates may come from. Empty means the system's.
 	CAFile string `json:"ca_file,omitempty"`
+	// ClusterID has every other cluster refuse the client. Empty means the cluster of the first gateway that answers.
+	ClusterID string `json:"cluster_id,omitempty"`
 
 	// OnlyEndpoints keeps the client to its Endpoints. Otherwise, if it has several and all have TLS, it also uses the
 	// gateways that replies name for a namespace, once it has found that it can reach them.
@@ -93,6 +95,7 @@ type Client struct {
 	transport http.RoundTripper
 	// own lies beneath it, unless the Config has a Transport.
 	own      *pool
+	cluster  oneCluster
 	gateways *gateways
 	clocks   clocks
 	pace     pace
@@ -124,7 +127,11 @@ func New(config Config) (*Client, error) {
 		}
 		c.transport = c.own
 	}
-	c.transport = config.WithKey(c.transport)
+	if config.ClusterID != "" {
+		c.cluster.id.Store(&[]string{config.ClusterID})
+	}
+	c.cluster.RoundTripper = config.WithKey(c.transport)
+	c.transport = &c.cluster
 	gateways.probe = func(url string) bool { return probe(context.Background(), c.transport, url, config.SilenceTimeout) }
 	return c, nil
 }

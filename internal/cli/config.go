@@ -55,7 +55,7 @@ func defaultConfigFile() string {
 }
 
 func (a *app) configCommand() *cobra.Command {
-	var accessKey string
+	var accessKey, clusterID string
 	var systemCA bool
 	command := &cobra.Command{
 		Use:   "config --endpoint ADDR,... [FILE]",
@@ -66,6 +66,7 @@ Both follow from the token, so no node is asked. Neither file may exist yet, unl
 	}
 	tokenFile := addTokenFlag(command)
 	command.Flags().StringVar(&accessKey, "access-key", trust.FirstAccessKey, "the key to write, such as one whose secret has been lost")
+	command.Flags().StringVar(&clusterID, "cluster-id", "", "the cluster's ID, as init and status give it, so that no other cluster at these addresses is taken for it")
 	command.Flags().BoolVar(&systemCA, "system-ca", false, "the gateways have your own certificate (--tls-cert), which the system trusts")
 	command.RunE = func(_ *cobra.Command, args []string) error {
 		file := append(args, defaultConfigFile())[0]
@@ -77,7 +78,7 @@ Both follow from the token, so no node is asked. Neither file may exist yet, unl
 			return err
 		}
 		a.started = true
-		config, certificates := client.Config{AccessKey: accessKey, SecretKey: authority.Secret(accessKey)}, authority.PEM()
+		config, certificates := client.Config{ClusterID: clusterID, AccessKey: accessKey, SecretKey: authority.Secret(accessKey)}, authority.PEM()
 		for _, endpoint := range a.endpoints {
 			if !strings.Contains(endpoint, "://") {
 				endpoint = "https://" + endpoint

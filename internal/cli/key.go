@@ -64,7 +64,7 @@ func (a *app) keyCreateCommand() *cobra.Command {
 				return err
 			}
 			if configFile != "" {
-				a.saveKey(configFile, &key)
+				a.saveKey(configFile, c.ClusterID(), &key)
 			}
 			return a.print(key, func(p page) { describeKey(p, key) })
 		})
@@ -75,8 +75,9 @@ func (a *app) keyCreateCommand() *cobra.Command {
 }
 
 // saveKey leaves the secret in the key if the file cannot be written, since the key exists by now.
-func (a *app) saveKey(file string, key *client.Key) {
+func (a *app) saveKey(file, clusterID string, key *client.Key) {
 	config, err := a.clientConfig()
+	config.ClusterID = clusterID
 	var certificates []byte
 	if err == nil && config.CAFile != "" {
 		certificates, err = os.ReadFile(config.CAFile)

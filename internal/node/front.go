@@ -75,7 +75,7 @@ func newFront(newcomer *membership.Newcomer, config Config) *front {
 	f.init = api.Method(f.found)
 	f.metrics = newMetrics(&f.running, config.SharesProcess)
 	f.server = lean.New(&http.Server{
-		Handler: config.screen(f), ConnContext: trust.WithConn,
+		Handler: config.screen(config.screenPages(f)), ConnContext: trust.WithConn,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}, "/v1/")
@@ -159,7 +159,11 @@ func openToAll(path string) bool {
 func (f *front) enter(w http.ResponseWriter, r *http.Request, running *running, byS3 bool) {
 	f.requests.Add(1)
 	defer f.requests.Add(-1)
-	switch err := f.checkGateway(running); {
+	err := f.checkGateway(running)
+	if err == nil {
+		err = running.checkCluster(w, r)
+	}
+	switch {
 	case err != nil:
 		refuse(w, r, err)
 	case byS3:
@@ -169,6 +173,19 @@ func (f *front) enter(w http.ResponseWriter, r *http.Request, running *running, 
 	default:
 		running.api.ServeHTTP(w, r)
 	}
+}
+
+// checkCluster refuses a request that is meant for another cluster. Its key shows nothing, since two can have one token.
+func (r *running) checkCluster(w http.ResponseWriter, request *http.Request) error {
+	own := r.parts.Identity.ClusterId
+	switch meant := request.Header.Get(varvepb.HeaderCluster); meant {
+	case "":
+		w.Header().Set(varvepb.HeaderCluster, own)
+	case own:
+	default:
+		return errs.New(errs.Unavailable, "this node is of cluster %s, and the request is meant for %.64q", own, meant)
+	}
+	return nil
 }
 
 // refuse answers in the language of the request's door.

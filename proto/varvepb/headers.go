@@ -26,5 +26,9 @@ const (
 	StandbyMark    = "+"
 )
 
+// HeaderCluster is, in a request, the ID of the cluster that it is meant for. A node of any other refuses it as unavailable.
+// The reply to a request without one has the node's own.
+const HeaderCluster = "Varve-Cluster"
+
 // PreferProcessing, as a request's Prefer header, asks for an interim reply of status 102 if the answer is late.
 const PreferProcessing = "processing"

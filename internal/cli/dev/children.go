@@ -31,8 +31,10 @@ type child struct {
 
 // children are the processes that this run has started.
 type children struct {
-	all     []*child
-	running sync.WaitGroup
+	// clusterID is known once they are ready.
+	clusterID string
+	all       []*child
+	running   sync.WaitGroup
 	// exits has room for them all.
 	exits chan *child
 }
@@ -90,6 +92,7 @@ func (c *children) forget(gone *child) {
 
 func (c *children) clusterFile(dir string, authority *trust.Authority) ClusterFile {
 	file := ClusterFile{AccessKey: trust.FirstAccessKey, SecretKey: authority.Secret(trust.FirstAccessKey), CAFile: filepath.Join(dir, authorityFile)}
+	file.ClusterID = c.clusterID
 	for _, node := range c.all {
 		file.Endpoints = append(file.Endpoints, "https://"+node.address)
 		file.Nodes = append(file.Nodes, node.Node)

@@ -14,6 +14,7 @@ const ClusterFileName = "cluster.json"
 type ClusterFile struct {
 	// Endpoints are URLs, in the order of Nodes.
 	Endpoints  []string `json:"endpoints"`
+	ClusterID  string   `json:"cluster_id"`
 	S3Endpoint string   `json:"s3_endpoint"`
 	Console    string   `json:"console"`
 	AccessKey  string   `json:"access_key"`

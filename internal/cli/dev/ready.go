@@ -34,7 +34,8 @@ func awaitReady(ctx context.Context, config Config, identity *trust.Identity, no
 	for {
 		addresses := nodes.addresses()
 		standings := greeter.GreetAll(ctx, addresses, &membershippb.Greeting{})
-		added := addedByHand(ctx, greeter, addresses, standings[0].GetClusterId())
+		nodes.clusterID = standings[0].GetClusterId()
+		added := addedByHand(ctx, greeter, addresses, nodes.clusterID)
 		others := greeter.GreetAll(ctx, added, &membershippb.Greeting{})
 		lack := lacking(addresses, standings, others)
 		switch {

@@ -77,10 +77,10 @@ func (n *Newcomer) checkBlank() error {
 	return nil
 }
 
-// lookAround asks the addresses to join, and returns those of other nodes that are silent. Unless all of them are
-// blank, it also gives a cluster that may know this address the time to call.
+// lookAround asks the addresses to join, and returns those of other nodes that are silent. First it gives a cluster that
+// may know these addresses the time to call. That all of them are blank shows nothing, since they may have been lost together.
 func (n *Newcomer) lookAround(ctx context.Context) (silent []string, err error) {
-	blank := 0
+	pause(ctx, time.Until(n.started.Add(redialTime+n.config.round()*3/2)), nil)
 	diskID := n.Identity().DiskId
 	for i, standing := range n.greeter.GreetAll(ctx, n.config.Join, &membershippb.Greeting{}) {
 		switch {
@@ -93,12 +93,7 @@ func (n *Newcomer) lookAround(ctx context.Context) (silent []string, err error) 
 			return nil, nil
 		case standing.Founding:
 			return nil, errs.New(errs.Conflict, "%s is being asked to found a cluster too; ask only one node", n.config.Join[i])
-		default:
-			blank++
 		}
-	}
-	if blank == 0 || len(silent) > 0 {
-		pause(ctx, time.Until(n.started.Add(redialTime+n.config.round()*3/2)), nil)
 	}
 	if ctx.Err() != nil {
 		return nil, errs.New(errs.Unavailable, "no cluster was founded: %v", ctx.Err())

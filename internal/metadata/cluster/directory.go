@@ -24,6 +24,9 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 		if known.Name != create.Name {
 			return errs.New(errs.Conflict, "the ID %x belongs to another namespace", create.Id)
 		}
+		if known.Tombstone != nil {
+			return errs.New(errs.Conflict, "the ID %x was that of a namespace %s that has been deleted, and is never used again", create.Id, known.Name)
+		}
 		return nil
 	}
 	if err := m.state.checkNameFree(create.Name); err != nil {

@@ -18,6 +18,7 @@ from .errors import Invalid
 JSON, PROTOBUF = "application/json", "application/protobuf"
 
 _MOST_IDLE = 64
+_CLUSTER = "Varve-Cluster"
 
 
 class Transport:
@@ -28,6 +29,8 @@ class Transport:
         self._config = config
         self._idle: defaultdict[str, deque[Connection]] = defaultdict(deque)
         self._headers = {"User-Agent": "varve-python"}
+        if config.cluster_id:
+            self._headers[_CLUSTER] = config.cluster_id
         if config.access_key or config.secret_key:
             self._headers["Authorization"] = (
                 "Basic " + base64.b64encode(f"{config.access_key}:{config.secret_key}".encode()).decode()
@@ -85,7 +88,7 @@ def _close_all(idle: Mapping[str, deque[Connection]]) -> None:
 class Exchange:
     """One request and its reply. Only its own trouble becomes a Failure, never that of a local file or a callback."""
 
-    def __init__(self, connection: Connection, headers: Mapping[str, str], gateways: Gateways, namespace: str) -> None:
+    def __init__(self, connection: Connection, headers: dict[str, str], gateways: Gateways, namespace: str) -> None:
         self.connection, self._headers, self._gateways, self._namespace = connection, headers, gateways, namespace
         self._response: HTTPResponse | None = None
         #: Set while the gateway has had only a part of the request.
@@ -113,6 +116,9 @@ class Exchange:
         """Returns a success, with its body unread. What is not Varve's word, such as a proxy's error page, leaves doubt."""
         with self.guard():
             response = self._response = self.connection.reply()
+        # An address may come to be another cluster's, so all later requests say which one they are meant for.
+        if (cluster := response.getheader(_CLUSTER)) and self._headers.setdefault(_CLUSTER, cluster) != cluster:
+            raise Failure.silence(self.connection.url, f"it is of cluster {cluster}, and not of {self._headers[_CLUSTER]}")
         self._gateways.hear(self._namespace, response.getheader("Varve-Gateways"))
         if response.status // 100 == 2:
             return response

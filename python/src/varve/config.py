@@ -29,6 +29,8 @@ class Config:
     silence_timeout: float = 4.0
     #: How long to wait for the next byte from one that does. It should outlast the gateway's own limits.
     answer_timeout: float = 40.0
+    #: Every other cluster refuses the client. Empty means the cluster of the first gateway that answers.
+    cluster_id: str = ""
 
     @staticmethod
     def load(file: str | os.PathLike[str] | None = None, endpoints: Sequence[str] = ()) -> "Config":
@@ -70,7 +72,8 @@ def _read(file: Path) -> Config:
         fields = json.loads(file.read_bytes())
         ca_file = str(file.absolute().parent / fields["ca_file"]) if fields.get("ca_file") else ""
         endpoints, only = tuple(fields["endpoints"]), fields.get("only_endpoints", False)
-        return Config(endpoints, fields.get("access_key", ""), fields.get("secret_key", ""), ca_file, only)
+        key = fields.get("access_key", ""), fields.get("secret_key", "")
+        return Config(endpoints, *key, ca_file, only, cluster_id=fields.get("cluster_id", ""))
     except OSError as error:
         raise Invalid(f"cannot read the config: {error}") from None
     except (ValueError, KeyError, TypeError, AttributeError):
