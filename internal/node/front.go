@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/api"
 	"github.com/tidewater-imaging/varve/internal/doors/console"
@@ -75,7 +74,7 @@ func newFront(newcomer *membership.Newcomer, config Config) *front {
 	f.init = api.Method(f.found)
 	f.metrics = newMetrics(&f.running, config.SharesProcess)
 	f.server = lean.New(&http.Server{
-		Handler: config.screen(config.screenPages(f)), ConnContext: trust.WithConn,
+		Handler: config.screen(config.screenPages(useConnection(f))), ConnContext: withConnection,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}, "/v1/")

@@ -39,6 +39,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
+	config.Listener = limitConnections(config.Listener)
 	if err := config.secure(); err != nil {
 		return cannotStart(errors.Join(err, config.Listener.Close()))
 	}

@@ -38,6 +38,13 @@ func growFileTable() {
 	}
 }
 
+// maxFiles is how many descriptors the process may have open.
+func maxFiles() uint64 {
+	limit := unix.Rlimit{Cur: expectedFiles}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // Then the guess stands.
+	return limit.Cur
+}
+
 // slackenTimers lets the kernel end the process's sleeps a little late. Go's monitor thread sleeps for 20 µs at a time
 // whenever the process has woken, and on a virtual machine those wake-ups were a tenth of a busy node's CPU.
 func slackenTimers() {

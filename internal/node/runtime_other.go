@@ -3,3 +3,6 @@
 package node
 
 func tuneKernel() {}
+
+// maxFiles is the least that Go leaves a process on the other systems.
+func maxFiles() uint64 { return 10240 }
