@@ -85,7 +85,11 @@ type Gateway struct {
 	// Small publishes have a share of the intake that large ones cannot take.
 	smallUploads, largeUploads *admission.Shares
 	intake                     *block.Buffers
-	buffers                    *block.Buffers
+	// fetched and filling share out the buffers, which a slow client holds for long. A request takes one of the two.
+	fetched, filling *admission.Shares
+	// mostFillingBytes is the most that one buffer counts for in filling.
+	mostFillingBytes int64
+	buffers          *block.Buffers
 }
 
 // New starts a gateway.
@@ -94,23 +98,28 @@ func New(c Config) *Gateway {
 	// Of the four parts for uploads, three are their intake, and one is left for the copies that batches make.
 	part := memory / 18
 	buffers := block.NewBuffers(13 * part)
+	// By default one flow fills two full blocks at a time, which leaves room for another's, and so do all downloads.
+	fillingBytes := 10 * part
 	leaseLife := cmp.Or(c.LeaseLife, DefaultLeaseLife)
 	g := &Gateway{
-		net:             c.Net,
-		maps:            c.Maps,
-		meta:            c.Meta,
-		packs:           packs.New(c.Net, c.Maps, buffers),
-		leases:          leases.NewKeeper(c.Meta, leaseLife, c.Log),
-		leaseLife:       leaseLife,
-		smallCluster:    c.SmallCluster,
-		cores:           c.Cores,
-		transactionLife: cmp.Or(c.TransactionLife, defaultTransactionLife),
-		changes:         admission.NewShares("changes", part),
-		smallUploads:    admission.NewShares("small publishes", 2*part),
-		largeUploads:    admission.NewShares("uploads", 2*part),
-		intake:          block.NewBuffers(3 * part),
-		buffers:         buffers,
-		records:         newRecords(c.Log),
+		net:              c.Net,
+		maps:             c.Maps,
+		meta:             c.Meta,
+		packs:            packs.New(c.Net, c.Maps, buffers),
+		leases:           leases.NewKeeper(c.Meta, leaseLife, c.Log),
+		leaseLife:        leaseLife,
+		smallCluster:     c.SmallCluster,
+		cores:            c.Cores,
+		transactionLife:  cmp.Or(c.TransactionLife, defaultTransactionLife),
+		changes:          admission.NewShares("changes", part),
+		smallUploads:     admission.NewShares("small publishes", 2*part),
+		largeUploads:     admission.NewShares("uploads", 2*part),
+		intake:           block.NewBuffers(3 * part),
+		fetched:          admission.NewShares("downloads", 8*part),
+		filling:          admission.NewShares("large blocks", fillingBytes),
+		mostFillingBytes: fillingBytes * 3 / 4,
+		buffers:          buffers,
+		records:          newRecords(c.Log),
 	}
 	g.commits, g.reads = newLimiters(cmp.Or(c.QueueDelay, DefaultQueueDelay))
 	g.batches = batcher{g: g, beat: cmp.Or(c.Beat, DefaultBeat), unproposed: map[uint32]int{}}

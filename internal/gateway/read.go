@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -15,9 +15,9 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A download within these can be fetched at once, and so needs no hold on its version.
+// A download within these can be fetched at once, and so needs no hold on its version. A slow reader keeps all of it in memory.
 const (
-	atOnceBytes  = 2 * block.MaxBytes
+	atOnceBytes  = 2 * aheadBytes
 	atOnceBlocks = 16
 )
 
@@ -42,6 +42,7 @@ type Download struct {
 
 	g       *Gateway
 	ns      *clusterpb.Namespace
+	flow    admission.Flow
 	address Address
 	first   *pb.Located
 	// branch is set if the ref names one. It has no version to hold, or to go on at.
@@ -57,7 +58,7 @@ func (g *Gateway) Peek(ctx context.Context, a Address) (*Download, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Download{g: g, ns: ns, address: a, unhold: func() {}}
+	d := &Download{g: g, ns: ns, flow: flowOf(ctx, ns), address: a, unhold: func() {}}
 	return d, d.find(ctx, a.Ref)
 }
 

@@ -19,6 +19,8 @@ const (
 	uploadOverheadBytes = 1 << 10
 	// Fewer changes than this are not worth ending a publish for.
 	fewChangeBytes = 16 << 10
+	// A flow's share of the intake allows too few uploads for buffers of up to fewBlockBytes to fill the pool.
+	fewBlockBytes = 16 << 20
 )
 
 // takeMemory borrows the intake buffer. The upload's share also covers the copy that a batch will make of it.
@@ -32,6 +34,15 @@ func (u *upload) takeMemory() (err error) {
 	u.shareBytes = weight
 	u.intake, err = u.g.borrow(u.ctx, u.g.intake, bytes)
 	return err
+}
+
+// startFilling counts a large block's buffer against the flow's share for as long as its sender decides when it comes back.
+func (u *upload) startFilling(bufferBytes int) (done func(), err error) {
+	if bufferBytes <= fewBlockBytes {
+		return func() {}, nil
+	}
+	weight := min(int64(bufferBytes), u.g.mostFillingBytes)
+	return func() { u.g.filling.Give(u.flow, weight) }, u.g.filling.Take(u.ctx, u.flow, weight, memoryPatience)
 }
 
 func (u *upload) shares() *admission.Shares {
@@ -120,7 +131,7 @@ func (p *Publish) Stalled() error {
 	wanted := p.changeBytes > fewChangeBytes && p.g.changes.Wanted()
 	if u := p.upload; u != nil {
 		u.dropBudget()
-		wanted = wanted || u.shares().Wanted() || u.burst.buffer != nil && p.g.buffers.Wanted()
+		wanted = wanted || u.shares().Wanted() || u.burst.buffer != nil && (p.g.buffers.Wanted() || p.g.filling.Wanted())
 	}
 	if !wanted {
 		return nil

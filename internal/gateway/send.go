@@ -30,12 +30,32 @@ func (d *Download) Send(ctx context.Context, w io.Writer) (err error) {
 	return err
 }
 
+// Wanted reports whether others are going without the memory that downloads hold. A door then drops a reader that has stalled.
+func (d *Download) Wanted() bool { return d.g.fetched.Wanted() || d.g.buffers.Wanted() }
+
+// borrow keeps within the flow's share, so that its slow readers hold up no other's.
+func (d *Download) borrow(ctx context.Context, bytes int) ([]byte, error) {
+	if err := d.g.fetched.Take(ctx, d.flow, int64(bytes), memoryPatience); err != nil {
+		return nil, err
+	}
+	data, err := d.g.borrow(ctx, d.g.buffers, bytes)
+	if err != nil {
+		d.g.fetched.Give(d.flow, int64(bytes))
+	}
+	return data, err
+}
+
+func (d *Download) giveBack(data []byte) {
+	d.g.buffers.Put(data)
+	d.g.fetched.Give(d.flow, int64(len(data)))
+}
+
 func (d *Download) sendAlone(ctx context.Context, p piece, w io.Writer) error {
-	data, err := d.g.borrow(ctx, d.g.buffers, p.bytes)
+	data, err := d.borrow(ctx, p.bytes)
 	if err != nil {
 		return err
 	}
-	defer d.g.buffers.Put(data)
+	defer d.giveBack(data)
 	if err := d.read(ctx, p, data); err != nil {
 		return err
 	}
@@ -89,7 +109,7 @@ func (d *Download) sendAhead(ctx context.Context, w io.Writer) (err error) {
 		if err != nil {
 			stop(err)
 		}
-		d.g.buffers.Put(f.data)
+		d.giveBack(f.data)
 		a.window.Release(weightOf(len(f.data)))
 	}
 	if err != nil {
@@ -141,7 +161,7 @@ func (a *readAhead) start(ctx context.Context, p piece, probe bool) error {
 	if err := a.window.Acquire(ctx, weightOf(p.bytes)); err != nil {
 		return err
 	}
-	data, err := a.g.borrow(ctx, a.g.buffers, p.bytes)
+	data, err := a.borrow(ctx, p.bytes)
 	if err != nil {
 		return err
 	}

@@ -173,6 +173,11 @@ func (u *upload) block(content io.Reader, mostBytes int) (b *blockpb.Block, ende
 	}
 	// Its scheme does not depend on how much more comes.
 	scheme := u.scheme(n)
+	filled, err := u.startFilling(block.CodedBytes(scheme, mostBytes))
+	if err != nil {
+		return nil, false, err
+	}
+	defer filled()
 	buffer, err := u.buffer(scheme, mostBytes)
 	if err != nil {
 		return nil, false, err

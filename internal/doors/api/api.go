@@ -41,12 +41,13 @@ type door struct {
 	log         *slog.Logger
 	methods     map[string]endpoint
 	commitBytes *admission.Shares
+	replies     *patient.Replies
 	readers     sync.Pool // of *bufio.Reader
 }
 
 // New returns the handler of everything under /v1/ except Init, which a node answers before it has a gateway.
 func New(g *gateway.Gateway, f *admin.Fleet, guard *access.Guard, log *slog.Logger) http.Handler {
-	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld)}
+	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld), replies: patient.NewReplies()}
 	d.methods = d.listMethods(f)
 	d.readers.New = func() any { return bufio.NewReaderSize(nil, readBufferBytes) }
 	return d
@@ -118,11 +119,25 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 			d.nameGateways(w, request.Name)
 		}
 		response, err := serve(caller.Context(r.Context()), request)
-		if err == nil {
-			writeMessage(w, wantsBinary(r), http.StatusOK, response)
+		if err != nil {
+			return err
 		}
-		return err
+		if tellsOfChange(response) {
+			writeMessage(w, wantsBinary(r), http.StatusOK, response)
+			return nil
+		}
+		contentType, body := encode(wantsBinary(r), response)
+		return d.replies.Send(r.Context(), caller.Name(), w, body, func() { beginMessage(w, http.StatusOK, contentType, body) })
 	}
+}
+
+// tellsOfChange picks the replies that must never be refused. Those of the other changes are too small for that.
+func tellsOfChange(response proto.Message) bool {
+	switch response.(type) {
+	case *varvepb.Outcome, *varvepb.Key, *varvepb.Namespace, *varvepb.RemoveNodeResponse, *varvepb.InitResponse:
+		return true
+	}
+	return false
 }
 
 // nameGateways tells a caller that may use a namespace where its small requests should go.
@@ -171,19 +186,31 @@ func (d *door) admitCommit(next endpoint) endpoint {
 		if err := caller.MayWriteSomewhere(r.Context()); err != nil {
 			return err
 		}
-		size := int64(maxCommitBytes)
-		if r.ContentLength >= 0 {
-			size = min(size, r.ContentLength)
-		}
-		flow := admission.Flow{Key: gateway.CallerOf(caller.Context(r.Context()))}
-		if err := d.commitBytes.Take(r.Context(), flow, size, 0); err != nil {
-			return err
-		}
-		defer d.commitBytes.Give(flow, size)
 		body, watched := patient.Body(w, r), *r
-		body.Stalled, watched.Body = d.dropStalledCommit, io.NopCloser(body)
+		counted := &countedBody{body: body, shares: d.commitBytes, flow: admission.Flow{Key: caller.Name()}}
+		defer func() { d.commitBytes.Give(counted.flow, counted.bytes) }()
+		body.Stalled, watched.Body = d.dropStalledCommit, io.NopCloser(counted)
 		return next(d, w, &watched, caller)
 	}
+}
+
+// countedBody takes its share as its bytes arrive, so that one which is only announced holds nothing.
+type countedBody struct {
+	body   io.Reader
+	shares *admission.Shares
+	flow   admission.Flow
+	bytes  int64
+}
+
+func (c *countedBody) Read(buffer []byte) (int, error) {
+	n, err := c.body.Read(buffer)
+	if n > 0 {
+		if err := c.shares.Take(context.Background(), c.flow, int64(n), 0); err != nil {
+			return 0, err
+		}
+		c.bytes += int64(n)
+	}
+	return n, err
 }
 
 func (d *door) dropStalledCommit() error {
@@ -240,6 +267,12 @@ func writeError(w http.ResponseWriter, r *http.Request, status int, e *errs.Erro
 }
 
 func writeMessage(w http.ResponseWriter, binary bool, status int, m proto.Message) {
+	contentType, body := encode(binary, m)
+	beginMessage(w, status, contentType, body)
+	_, _ = patient.Writer(w).Write(body) // The client has gone, and will ask again.
+}
+
+func encode(binary bool, m proto.Message) (contentType string, body []byte) {
 	contentType, marshal := varvepb.ContentType, proto.Marshal
 	if !binary {
 		contentType, marshal = "application/json", protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal
@@ -249,8 +282,11 @@ func writeMessage(w http.ResponseWriter, binary bool, status int, m proto.Messag
 		// The request may have been applied, and no reply at all says just that.
 		panic(http.ErrAbortHandler)
 	}
+	return contentType, body
+}
+
+func beginMessage(w http.ResponseWriter, status int, contentType string, body []byte) {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
-	_, _ = patient.Writer(w).Write(body) // The client has gone, and will ask again.
 }

@@ -111,7 +111,7 @@ func (f *fileReply) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	f.start()
-	return patient.Writer(f.w).Write(data)
+	return patient.WriterUnless(f.w, f.download.Wanted).Write(data)
 }
 
 func (f *fileReply) start() {

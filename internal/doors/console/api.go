@@ -69,6 +69,16 @@ type reply struct {
 	// pass, if set, is told of a success, and returns where its body goes. A failure is held all the same.
 	pass func(status int, header http.Header) io.Writer
 	body io.Writer
+	// visitor is set with pass.
+	visitor http.ResponseWriter
+}
+
+// SetWriteDeadline lets the API drop a visitor who has stalled.
+func (r *reply) SetWriteDeadline(deadline time.Time) error {
+	if r.visitor == nil {
+		return nil
+	}
+	return http.NewResponseController(r.visitor).SetWriteDeadline(deadline)
 }
 
 func (r *reply) Header() http.Header { return r.header }

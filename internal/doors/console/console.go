@@ -25,13 +25,14 @@ func Serves(r *http.Request) bool {
 }
 
 type door struct {
-	api   http.Handler
-	guard *access.Guard
+	api     http.Handler
+	guard   *access.Guard
+	replies *patient.Replies
 }
 
 // New returns the handler of the requests that Serves picks.
 func New(api http.Handler, guard *access.Guard) http.Handler {
-	d, mux := &door{api: api, guard: guard}, http.NewServeMux()
+	d, mux := &door{api: api, guard: guard, replies: patient.NewReplies()}, http.NewServeMux()
 	for pattern, serve := range map[string]func(*visit) error{
 		"GET {$}":                 (*visit).home,
 		"GET sign-in":             func(v *visit) error { return v.show("sign-in", nil) },

@@ -125,7 +125,7 @@ func (v *visit) download() error {
 	if asked["If-Range"] != nil && asked["If-Match"] == nil {
 		asked["If-Match"] = asked["If-Range"]
 	}
-	return v.read(&reply{pass: func(status int, header http.Header) io.Writer {
+	return v.read(&reply{visitor: v.w, pass: func(status int, header http.Header) io.Writer {
 		for _, name := range []string{"Content-Length", "Content-Range", "Accept-Ranges", "Etag"} {
 			v.w.Header()[name] = header[name]
 		}

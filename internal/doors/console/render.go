@@ -15,7 +15,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/doors/patient"
 )
 
 var (
@@ -83,11 +82,11 @@ func (p page) write(status int) error {
 			return err
 		}
 	}
-	p.w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	p.w.Header().Set("Content-Security-Policy", policy())
-	p.w.WriteHeader(status)
-	_, _ = patient.Writer(p.w).Write(text.Bytes()) // The visitor has gone.
-	return nil
+	return p.replies.Send(p.r.Context(), p.accessKey, p.w, text.Bytes(), func() {
+		p.w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		p.w.Header().Set("Content-Security-Policy", policy())
+		p.w.WriteHeader(status)
+	})
 }
 
 func formatBytes(n float64) string {

@@ -100,5 +100,10 @@ func (w *reply) finish() bool {
 // SetReadDeadline has nothing to do, since the body has been read.
 func (w *reply) SetReadDeadline(time.Time) error { return nil }
 
-// SetWriteDeadline has nothing to do, since each write has its own.
-func (w *reply) SetWriteDeadline(time.Time) error { return nil }
+// SetWriteDeadline only ends a write that is under way, since each has a deadline of its own.
+func (w *reply) SetWriteDeadline(deadline time.Time) error {
+	if deadline.IsZero() || time.Until(deadline) > 0 {
+		return nil
+	}
+	return w.conn.SetWriteDeadline(deadline)
+}

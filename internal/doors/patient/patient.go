@@ -16,7 +16,7 @@ const (
 	// A client that moves no bytes for this long is dropped, since it holds a gateway's memory.
 	clientPatience  = 60 * time.Second
 	writeChunkBytes = 1 << 20
-	// A client has stalled if it keeps a door waiting for stallPatience over one stride of its body.
+	// A client has stalled if it keeps a door waiting for stallPatience over one stride of its body, or of the reply.
 	stallPatience = 4 * time.Second
 	strideBytes   = 256 << 10
 	// leftoverPatience is for the rest of a body that nobody wants.
@@ -137,19 +137,54 @@ func ReadFailure(err error) error {
 
 // patientWriter writes a reply for as long as the client keeps taking it.
 type patientWriter struct {
-	w http.ResponseWriter
+	w      http.ResponseWriter
+	wanted func() bool
 }
 
 // Writer returns the reply's.
-func Writer(w http.ResponseWriter) io.Writer { return patientWriter{w} }
+func Writer(w http.ResponseWriter) io.Writer { return patientWriter{w: w} }
+
+// WriterUnless is Writer for bytes that lie in memory which others may want. If they do, it drops a client that has stalled.
+func WriterUnless(w http.ResponseWriter, wanted func() bool) io.Writer {
+	return patientWriter{w, wanted}
+}
 
 func (p patientWriter) Write(data []byte) (written int, err error) {
 	control := http.NewResponseController(p.w)
 	for written < len(data) && err == nil {
 		var n int
 		_ = control.SetWriteDeadline(time.Now().Add(clientPatience))
-		n, err = p.w.Write(data[written:min(written+writeChunkBytes, len(data))])
+		if rest := data[written:]; p.wanted != nil && len(data) > smallReplyBytes {
+			n, err = p.writeWatched(control, rest[:min(strideBytes, len(rest))])
+		} else {
+			n, err = p.w.Write(rest[:min(writeChunkBytes, len(rest))])
+		}
 		written += n
 	}
 	return written, err
+}
+
+func (p patientWriter) writeWatched(control *http.ResponseController, stride []byte) (int, error) {
+	var mu sync.Mutex
+	var timer *time.Timer
+	ended := false
+	mu.Lock()
+	timer = time.AfterFunc(stallPatience, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if ended {
+			return
+		}
+		if timer.Reset(stallPatience / 8); p.wanted() {
+			_ = control.SetWriteDeadline(time.Now())
+		}
+	})
+	mu.Unlock()
+	defer func() {
+		mu.Lock()
+		defer mu.Unlock()
+		ended = true
+		timer.Stop()
+	}()
+	return p.w.Write(stride)
 }

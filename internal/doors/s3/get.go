@@ -159,7 +159,7 @@ func (o *objectReply) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	o.start()
-	return patient.Writer(o.w).Write(data)
+	return patient.WriterUnless(o.w, o.download.Wanted).Write(data)
 }
 
 func (o *objectReply) start() {

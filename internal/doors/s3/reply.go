@@ -89,17 +89,25 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 // reply answers with a document.
 func (r *request) reply(document any) error {
 	body, err := xml.Marshal(document)
-	if err == nil {
-		writeXML(r.w, http.StatusOK, append([]byte(xml.Header), body...))
+	if err != nil {
+		return err
 	}
-	return err
+	if body = append([]byte(xml.Header), body...); r.Method == http.MethodGet {
+		return r.replies.Send(r.ctx, r.caller.Name(), r.w, body, func() { beginXML(r.w, http.StatusOK, body) })
+	}
+	writeXML(r.w, http.StatusOK, body)
+	return nil
 }
 
 func writeXML(w http.ResponseWriter, status int, body []byte) {
+	beginXML(w, status, body)
+	_, _ = patient.Writer(w).Write(body) // The client has gone, and will ask again.
+}
+
+func beginXML(w http.ResponseWriter, status int, body []byte) {
 	w.Header().Set("Content-Type", "application/xml")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
-	_, _ = patient.Writer(w).Write(body) // The client has gone, and will ask again.
 }
 
 func quoted(etag string) string { return `"` + etag + `"` }

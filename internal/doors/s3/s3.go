@@ -33,13 +33,14 @@ type door struct {
 	headers    map[string][]string
 	// xmlBytes and xmlDecoders bound the memory of requests' XML.
 	xmlBytes, xmlDecoders *semaphore.Weighted
+	replies               *patient.Replies
 }
 
 // New returns the handler of S3's requests, which name their bucket in the path.
 func New(g *gateway.Gateway, guard *access.Guard, log *slog.Logger) http.Handler {
 	return &door{
 		gateway: g, guard: guard, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(),
-		xmlBytes: semaphore.NewWeighted(xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce),
+		xmlBytes: semaphore.NewWeighted(xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce), replies: patient.NewReplies(),
 	}
 }
 

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+	"sync"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+)
+
+// gate is a client that is too slow to take or send any more, though not so slow that a door would drop it.
+type gate struct {
+	ctx     context.Context
+	reached func()
+}
+
+func (g gate) Write([]byte) (int, error) { return g.Read(nil) }
+
+func (g gate) Read([]byte) (int, error) {
+	g.reached()
+	<-g.ctx.Done()
+	return 0, g.ctx.Err()
+}
+
+// crowd runs slow clients of one key until the test ends. It returns once each has been refused, or is waited for.
+func (r *rig) crowd(count int, client func(context.Context, gate)) {
+	var running, settled sync.WaitGroup
+	ctx, stop := context.WithCancel(WithCaller(context.Background(), "slow"))
+	r.t.Cleanup(func() { stop(); running.Wait() })
+	for range count {
+		settled.Add(1)
+		reached := sync.OnceFunc(settled.Done)
+		running.Go(func() { client(ctx, gate{ctx, reached}); reached() })
+	}
+	settled.Wait()
+}
+
+func (r *rig) readSlowly(ctx context.Context, reader gate) {
+	if d, err := r.Open(ctx, Address{Namespace: tiles, Path: "a", Range: Range{Length: math.MaxUint64}}); err == nil {
+		_ = d.Send(ctx, reader)
+		d.Close()
+	}
+}
+
+func TestOneKeysSlowReadersLeaveMemoryForAnothers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, 0)
+	data := random(aheadBytes + block.SliceBytes)
+	r.open("a", data)
+	r.crowd(50, r.readSlowly)
+	r.eventually("they have all that they can get", func() bool { return r.Refusals()["memory"] > 0 })
+	r.wantFile("a", data)
+}
+
+func TestASlowReaderOfAFullBlockHoldsLittleOfIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, 0)
+	if r.open("a", make([]byte, block.MaxBytes)).fitsAtOnce() {
+		t.Error("it would be fetched whole, and kept for as long as its reader takes")
+	}
+}
+
+func TestOneKeysSlowSendersLeaveMemoryForAnothers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, 0)
+	data := random(block.LargeBytes + 1)
+	r.crowd(4, func(ctx context.Context, sender gate) {
+		if p, err := r.Begin(ctx, Destination{Namespace: tiles}, UnknownSize); err == nil {
+			_ = p.Add(putOf("slow"), Whole{io.MultiReader(bytes.NewReader(data), sender)})
+			p.Close()
+		}
+	})
+	_, err := r.begin("a", data).Commit(nil)
+	must(t, err)
+}
