@@ -17,7 +17,7 @@ func TestANameIsFreeAgainAfterDeletionUnlessItIsRetired(t *testing.T) {
 	r.expect(errs.Conflict, create(101, "tiles", 0))
 	r.expect(errs.Conflict, create(100, "models", 0))
 	r.expect("", bury(100, 7, false))
-	r.expect("", create(100, "tiles", 0))
+	r.expect(errs.Conflict, create(100, "tiles", 0))
 	if m := r.cache.Map(); m.Namespace("tiles") != nil || m.NamespaceByID(100).Tombstone.GetSealIndex() != 7 {
 		t.Fatalf("a late creation brought the namespace back: %v", m.Namespaces())
 	}
