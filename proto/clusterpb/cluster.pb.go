@@ -1075,8 +1075,10 @@ type Delta struct {
 	RootReplicaSet *ReplicaSet `protobuf:"bytes,7,opt,name=root_replica_set,json=rootReplicaSet,proto3" json:"root_replica_set,omitempty"`
 	Keys           []*Key      `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
 	Homes          []*Home     `protobuf:"bytes,20,rep,name=homes,proto3" json:"homes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Tombstones up to this epoch have left the map for the root's archive. If that is after `since`, `namespaces` holds all that are left.
+	ArchivedEpoch uint64 `protobuf:"varint,100,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -1170,6 +1172,13 @@ func (x *Delta) GetHomes() []*Home {
 		return x.Homes
 	}
 	return nil
+}
+
+func (x *Delta) GetArchivedEpoch() uint64 {
+	if x != nil {
+		return x.ArchivedEpoch
+	}
+	return 0
 }
 
 // Command is an entry of the root group's log. Each is safe to apply twice, however late.
@@ -2036,7 +2045,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05admin\x18\x03 \x01(\bR\x05admin\x12'\n" +
 	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xe3\x02\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\x8a\x03\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -2049,7 +2058,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04root\x18\x06 \x03(\x06R\x04root\x12C\n" +
 	"\x10root_replica_set\x18\a \x01(\v2\x19.varve.cluster.ReplicaSetR\x0erootReplicaSet\x12&\n" +
 	"\x04keys\x18\f \x03(\v2\x12.varve.cluster.KeyR\x04keys\x12)\n" +
-	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\"\xc8\x03\n" +
+	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\x12%\n" +
+	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\"\xc8\x03\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +

@@ -301,6 +301,7 @@ func (m *Delta) CloneVT() *Delta {
 	r.Since = m.Since
 	r.Epoch = m.Epoch
 	r.RootReplicaSet = m.RootReplicaSet.CloneVT()
+	r.ArchivedEpoch = m.ArchivedEpoch
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1550,6 +1551,13 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedEpoch))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Homes) > 0 {
 		for iNdEx := len(m.Homes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Homes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2763,6 +2771,9 @@ func (m *Delta) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ArchivedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5548,6 +5559,25 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedEpoch", wireType)
+			}
+			m.ArchivedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -176,8 +176,10 @@ func (x *Reply) GetAbsent() bool {
 
 // MapQuery asks the root for the changes to its map after an epoch.
 type MapQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	// If set, the answer holds only this namespace's tombstone, if the archive has it, and is no part of a map.
+	Archived      uint64 `protobuf:"fixed64,100,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *MapQuery) GetSince() uint64 {
 	return 0
 }
 
+func (x *MapQuery) GetArchived() uint64 {
+	if x != nil {
+		return x.Archived
+	}
+	return 0
+}
+
 var File_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_metapb_meta_proto_rawDesc = "" +
@@ -236,9 +245,10 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x06R\x06leader\x12\x16\n" +
-	"\x06absent\x18\x04 \x01(\bR\x06absent\" \n" +
+	"\x06absent\x18\x04 \x01(\bR\x06absent\"<\n" +
 	"\bMapQuery\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x04R\x05sinceB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
+	"\barchived\x18d \x01(\x06R\barchivedB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
 
 var (
 	file_metapb_meta_proto_rawDescOnce sync.Once

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -101,6 +102,9 @@ func (u *reconciler) follow(m *cluster.Map) {
 	u.adopt(cluster.RootGroup, m.ReplicaSet(cluster.RootGroup))
 	for _, ns := range m.Since(u.followed).Namespaces {
 		u.adopt(ns.Id, ns.ReplicaSet)
+	}
+	if u.followed < m.ArchivedEpoch() {
+		maps.DeleteFunc(u.charges, func(group uint64, _ *charge) bool { return m.ReplicaSet(group) == nil })
 	}
 	u.followed = m.Epoch()
 }

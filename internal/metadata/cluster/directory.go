@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// maxNamespaces counts tombstones too.
+// maxNamespaces counts tombstones too, until they are archived.
 const maxNamespaces = 15_000
 
 func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateNamespace) *errs.Error {
@@ -20,7 +20,7 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	if create.Id <= RootGroup {
 		return errs.New(errs.Invalid, "%d cannot be the ID of a namespace", create.Id)
 	}
-	if known := m.state.NamespaceByID(create.Id); known != nil {
+	if known := m.known(batch, create.Id); known != nil {
 		if known.Name != create.Name {
 			return errs.New(errs.Conflict, "the ID %x belongs to another namespace", create.Id)
 		}
@@ -29,11 +29,11 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 		}
 		return nil
 	}
-	if err := m.state.checkNameFree(create.Name); err != nil {
+	if err := m.checkNameFree(batch, create.Name); err != nil {
 		return err
 	}
-	if len(m.state.namespaces) >= maxNamespaces {
-		return errs.New(errs.Full, "the cluster has had %d namespaces, which is the most it can have", maxNamespaces)
+	if len(m.state.idsByName) >= maxNamespaces {
+		return errs.New(errs.Full, "the cluster has %d namespaces, which is the most it can have", maxNamespaces)
 	}
 	home := m.state.chooseHome()
 	founders, err := m.state.chooseFounders(home, int(create.Replicas))
@@ -42,26 +42,29 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	}
 	replicaSet := firstReplicaSet(founders, cmp.Or(create.Replicas, usualSize), m.state.epoch+1)
 	replicaSet.Home = home.GetId()
-	m.change(batch, &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{{
+	var archived uint64
+	if len(m.state.namespaces) >= maxNamespaces {
+		archived = m.archive(batch)
+	}
+	m.change(batch, &clusterpb.Delta{ArchivedEpoch: archived, Namespaces: []*clusterpb.Namespace{{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
 	}}})
 	return nil
 }
 
-func (m *Map) checkNameFree(name string) *errs.Error {
-	if m.Namespace(name) != nil {
+func (m *Machine) checkNameFree(batch *tables.Batch, name string) *errs.Error {
+	if m.state.Namespace(name) != nil {
 		return errs.New(errs.Conflict, "namespace %s exists already", name)
 	}
-	for _, namespace := range m.namespaces {
-		if namespace.Tombstone.GetNameRetired() && namespace.Name == name {
-			return errs.New(errs.Conflict, "an earlier namespace named %s had snapshots that may be cited, so the name is retired", name)
-		}
+	retires := func(ns *clusterpb.Namespace) bool { return ns.Tombstone.GetNameRetired() && ns.Name == name }
+	if slices.ContainsFunc(m.state.namespaces, retires) || batch.Get(retiredKey(name), &clusterpb.Tombstone{}) {
+		return errs.New(errs.Conflict, "an earlier namespace named %s had snapshots that may be cited, so the name is retired", name)
 	}
 	return nil
 }
 
 func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.DeleteNamespace) *errs.Error {
-	known := m.state.NamespaceByID(deletion.GetId())
+	known := m.known(batch, deletion.GetId())
 	switch {
 	case known == nil:
 		return errs.New(errs.NotFound, "no namespace has the ID %x", deletion.GetId())

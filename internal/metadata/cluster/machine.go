@@ -18,6 +18,8 @@ const (
 	diskTable      = 'd' // disk ID → Disk
 	keyTable       = 'k' // access key → Key
 	homeTable      = 'o' // home ID → Home
+	archiveTable   = 'a' // namespace ID → Namespace, whose tombstone has left the map
+	retiredTable   = 'r' // name → Tombstone, for those of them whose names are retired
 )
 
 func nodeKey(id uint32) []byte      { return binary.BigEndian.AppendUint32([]byte{nodeTable}, id) }
@@ -129,6 +131,7 @@ func (m *Machine) Applied() {
 // change moves to the next epoch, with the delta's records and, if it has one, its list of root replicas.
 func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 	delta.ClusterId, delta.Epoch = m.state.clusterID, m.state.epoch+1
+	delta.Since, delta.ArchivedEpoch = m.state.epoch, max(delta.ArchivedEpoch, m.state.archivedEpoch)
 	if len(delta.Root) == 0 {
 		delta.Root, delta.RootReplicaSet = m.state.root, m.state.rootReplicaSet
 	}
@@ -156,7 +159,7 @@ func sameFate(a, b *clusterpb.Node) bool {
 
 func write(batch *tables.Batch, delta *clusterpb.Delta) {
 	batch.Put([]byte{headTable}, &clusterpb.Delta{
-		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet,
+		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet, ArchivedEpoch: delta.ArchivedEpoch,
 	})
 	for _, node := range delta.Nodes {
 		batch.Put(nodeKey(node.Id), node)

@@ -33,8 +33,9 @@ type Map struct {
 	// anywhere is for what no cell can take.
 	anywhere *copysets
 
-	namespaces []*clusterpb.Namespace
-	idsByName  map[string]uint64
+	namespaces    []*clusterpb.Namespace
+	idsByName     map[string]uint64
+	archivedEpoch uint64
 
 	keys []*clusterpb.Key
 
@@ -109,7 +110,7 @@ func (m *Map) Namespace(name string) *clusterpb.Namespace {
 	return nil
 }
 
-// NamespaceByID returns a namespace, even a deleted one, or nil.
+// NamespaceByID returns a namespace, even a deleted one unless that is archived, or nil.
 func (m *Map) NamespaceByID(id uint64) *clusterpb.Namespace {
 	if i, found := findNamespace(m.namespaces, id); found {
 		return m.namespaces[i]
@@ -128,7 +129,7 @@ func findNamespace(sorted []*clusterpb.Namespace, id uint64) (int, bool) {
 func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 	delta := &clusterpb.Delta{
 		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch,
-		Root: m.root, RootReplicaSet: m.rootReplicaSet,
+		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch,
 	}
 	for _, node := range m.nodes {
 		if epoch == 0 || node.Epoch > epoch {
@@ -136,7 +137,7 @@ func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 		}
 	}
 	for _, namespace := range m.namespaces {
-		if epoch == 0 || namespace.Epoch > epoch {
+		if epoch == 0 || epoch < m.archivedEpoch || namespace.Epoch > epoch {
 			delta.Namespaces = append(delta.Namespaces, namespace)
 		}
 	}
@@ -163,6 +164,7 @@ func (m *Map) with(delta *clusterpb.Delta) *Map {
 	if len(delta.GetNodes()) > 0 {
 		next.putNodes(delta.Nodes)
 	}
+	next.dropArchived(delta)
 	if len(delta.GetNamespaces()) > 0 {
 		next.putNamespaces(delta.Namespaces)
 	}

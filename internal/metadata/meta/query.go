@@ -87,6 +87,10 @@ func (s *Server) answerRoot(c call) {
 		c.refuse(errs.New(errs.Invalid, "malformed query: %v", err))
 		return
 	}
+	if query.Archived != 0 {
+		s.answerArchived(c, query.Archived)
+		return
+	}
 	c.answer(s.maps.Map().Since(query.Since), 0)
 }
 

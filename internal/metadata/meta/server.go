@@ -92,6 +92,7 @@ func Open(c Config) (*Server, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.running.Go(func() { s.followDirectory(ctx) })
+	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.lead(ctx) })
 	for range queryWorkers {
 		s.running.Go(func() { s.runQueries(ctx) })

@@ -59,7 +59,9 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigFounded(t, membership.FoundRoot) }
+
+func newRigFounded(t *testing.T, found func(*consensus.Host, *membershippb.Identity) error) *rig {
 	t.Parallel()
 	r := &rig{
 		t: t, mesh: transporttest.New(t, gatewayNode), maps: cluster.NewCache(), log: slog.New(slog.DiscardHandler),
@@ -76,7 +78,7 @@ func newRig(t *testing.T) *rig {
 	r.meta, r.packs = meta.NewClient(net, r.maps), packs.New(net, r.maps, block.NewBuffers(0))
 	r.startServer(rootNode)
 	founder := &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(rootNode))}
-	must(t, membership.FoundRoot(r.servers[rootNode].Host(), founder))
+	must(t, found(r.servers[rootNode].Host(), founder))
 	for id := uint32(firstMeta); id < gatewayNode; id++ {
 		r.tellRoot(&clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: record(id)}}})
 		if id < firstStore {

@@ -84,7 +84,11 @@ func (c *collector) reportDissent(ctx context.Context, names []block.ShardName) 
 	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
 	defer cancel()
 	judge := &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}}
-	answer, _, _ := c.Meta.Query(ctx, c.Maps.Map().NamespaceByID(names[0].Namespace), judge)
+	ns := c.Maps.Map().NamespaceByID(names[0].Namespace)
+	if ns == nil {
+		return // It has since been deleted and archived.
+	}
+	answer, _, _ := c.Meta.Query(ctx, ns, judge)
 	if i := slices.Index(answer.GetVerdicts(), verdictKeep); i >= 0 {
 		c.Log.Error("a shard that is in use was in the trash, and is restored; the word that trashed it was wrong", "shard", names[i])
 	} else {

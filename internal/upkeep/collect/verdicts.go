@@ -66,7 +66,7 @@ func newJudges(c Config) *judges {
 // firstWord returns one replica's verdicts on some of a namespace's shards, or nil if none answers.
 func (j *judges) firstWord(ctx context.Context, names []block.ShardName) []pb.Verdict {
 	ns := j.Maps.Map().NamespaceByID(names[0].Namespace)
-	if ns.GetTombstone() != nil {
+	if ns.GetTombstone() != nil || ns == nil && j.archived(ctx, names[0].Namespace) {
 		return slices.Repeat([]pb.Verdict{verdictErase}, len(names))
 	}
 	for _, replica := range j.inOrder(ns) {
@@ -84,6 +84,9 @@ type ruling struct{ erase, keep, undecided []block.ShardName }
 // word trashed the shard, and nobody has to remember which that was. A group of one has only itself.
 func (j *judges) secondWord(ctx context.Context, names []block.ShardName) (r ruling) {
 	ns := j.Maps.Map().NamespaceByID(names[0].Namespace)
+	if ns == nil && j.archived(ctx, names[0].Namespace) {
+		return ruling{erase: names}
+	}
 	if ns.GetTombstone() != nil {
 		if j.rootConfirms(ctx, ns) {
 			return ruling{erase: names}
@@ -130,6 +133,13 @@ func (j *judges) rootConfirms(ctx context.Context, ns *clusterpb.Namespace) bool
 	defer cancel()
 	_, err := meta.NewClient(j.Net, fresh).Refresh(ctx)
 	return err == nil && fresh.Map().NamespaceByID(ns.Id).GetTombstone() != nil
+}
+
+// archived is for a namespace that the map lacks: this store may have been away for as long as its tombstone was there.
+func (j *judges) archived(ctx context.Context, id uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	defer cancel()
+	return j.Meta.Archived(ctx, id)
 }
 
 // ask returns nil for no answer.
