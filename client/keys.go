@@ -63,7 +63,7 @@ func (c *Client) UpdateKey(ctx context.Context, name string, rights map[string]R
 	if err != nil {
 		return Key{}, err
 	}
-	return c.changeKey(ctx, "UpdateKey", &varvepb.UpdateKeyRequest{Name: name, Grants: grants}, "it is safe to set the same rights again")
+	return c.changeKey(ctx, "UpdateKey", &varvepb.UpdateKeyRequest{Name: name, Grants: grants, SeenEpoch: new(uint64)}, "it is safe to set the same rights again")
 }
 
 // RevokeKey ends a key for good, within 10 seconds on every gateway that can reach the root group.
@@ -107,7 +107,8 @@ func (c *Client) SetPublic(ctx context.Context, namespace string, public bool) e
 	if err := names.CheckNamespace(namespace); err != nil {
 		return err
 	}
-	return c.change(ctx, "SetPublic", &varvepb.SetPublicRequest{Namespace: namespace, Public: public}, &varvepb.SetPublicResponse{}, "it is safe to ask again")
+	in := &varvepb.SetPublicRequest{Namespace: namespace, Public: public, SeenEpoch: new(uint64)}
+	return c.change(ctx, "SetPublic", in, &varvepb.SetPublicResponse{}, "it is safe to ask again")
 }
 
 func encodeRights(rights map[string]Right) (grants []*varvepb.Grant, err error) {

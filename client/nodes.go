@@ -68,12 +68,12 @@ func (c *Client) ListNodes(ctx context.Context) ([]Node, error) {
 
 // DrainNode starts the emptying of a node, and GetDrain follows it. It is a Conflict if the rest could not hold what the node has.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
-	return c.order(ctx, "DrainNode", &varvepb.DrainNodeRequest{Name: name}, &varvepb.Node{})
+	return c.order(ctx, "DrainNode", &varvepb.DrainNodeRequest{Name: name, SeenEpoch: new(uint64)}, &varvepb.Node{})
 }
 
 // CancelDrain lets a node take shards and replicas again.
 func (c *Client) CancelDrain(ctx context.Context, name string) error {
-	return c.order(ctx, "DrainNode", &varvepb.DrainNodeRequest{Name: name, Cancel: true}, &varvepb.Node{})
+	return c.order(ctx, "DrainNode", &varvepb.DrainNodeRequest{Name: name, Cancel: true, SeenEpoch: new(uint64)}, &varvepb.Node{})
 }
 
 // Drain is what a node still holds.
@@ -154,7 +154,7 @@ func (c *Client) patiently(ctx context.Context, method string, in request, out r
 // order makes a change to a node that is safe to repeat. No refusal ends a doubt: the earlier attempt may still be on its
 // way, and be judged on another map.
 func (c *Client) order(ctx context.Context, method string, in request, out reply) error {
-	f, doubt := c.anywhere().run(ctx, c.patiently(ctx, method, in, out))
+	f, doubt := c.runChange(ctx, in, c.patiently(ctx, method, in, out))
 	switch {
 	case f == nil:
 		return nil

@@ -130,7 +130,7 @@ func (c *Client) applied(namespace string, id *varvepb.RequestId, out *varvepb.O
 
 // change calls a method that is safe to repeat, but that has no request ID to settle.
 func (c *Client) change(ctx context.Context, method string, in request, out reply, advice string) error {
-	f, doubt := c.anywhere().run(ctx, func(gateway route) *failure { return c.call(ctx, gateway, method, in, out) })
+	f, doubt := c.runChange(ctx, in, func(gateway route) *failure { return c.call(ctx, gateway, method, in, out) })
 	switch {
 	case f == nil:
 		return nil
@@ -138,6 +138,30 @@ func (c *Client) change(ctx context.Context, method string, in request, out repl
 		return unknown(f.err, advice)
 	}
 	return f.err
+}
+
+// runChange runs the attempts at a change to the cluster's map. One that can be undone names the epoch that it was made at, so that
+// no late copy does it again. It learns that from its first refusal.
+func (c *Client) runChange(ctx context.Context, in request, attempt func(gateway route) *failure) (f *failure, doubt bool) {
+	const maxRaces = 64
+	var seen *uint64
+	switch in := in.(type) {
+	case *varvepb.DrainNodeRequest:
+		seen = in.SeenEpoch
+	case *varvepb.UpdateKeyRequest:
+		seen = in.SeenEpoch
+	case *varvepb.SetPublicRequest:
+		seen = in.SeenEpoch
+	}
+	for range maxRaces {
+		var doubted bool
+		f, doubted = c.anywhere().run(ctx, attempt)
+		if doubt = doubt || doubted; f == nil || seen == nil || !f.err.StaleRequest {
+			break
+		}
+		*seen = f.err.Head
+	}
+	return f, doubt
 }
 
 func invalid(format string, args ...any) error { return errs.New(Invalid, format, args...) }

@@ -936,7 +936,9 @@ type UpdateKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Each replaces the key's right in its namespace. The others stay.
-	Grants        []*Grant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	Grants []*Grant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	// As in DrainNodeRequest.
+	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +985,13 @@ func (x *UpdateKeyRequest) GetGrants() []*Grant {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *UpdateKeyRequest) GetSeenEpoch() uint64 {
+	if x != nil && x.SeenEpoch != nil {
+		return *x.SeenEpoch
+	}
+	return 0
 }
 
 type RevokeKeyRequest struct {
@@ -1120,9 +1129,11 @@ func (x *ListKeysResponse) GetKeys() []*Key {
 }
 
 type SetPublicRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Public        bool                   `protobuf:"varint,2,opt,name=public,proto3" json:"public,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Public    bool                   `protobuf:"varint,2,opt,name=public,proto3" json:"public,omitempty"`
+	// As in DrainNodeRequest.
+	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1180,13 @@ func (x *SetPublicRequest) GetPublic() bool {
 		return x.Public
 	}
 	return false
+}
+
+func (x *SetPublicRequest) GetSeenEpoch() uint64 {
+	if x != nil && x.SeenEpoch != nil {
+		return *x.SeenEpoch
+	}
+	return 0
 }
 
 type SetPublicResponse struct {
@@ -2183,9 +2201,12 @@ func (x *ListNodesResponse) GetNodes() []*Node {
 }
 
 type DrainNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Cancel        bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cancel bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// If set, a change is made only if the record has had none since this epoch of the map, so that a copy of the request which arrives
+	// late undoes nothing. Otherwise it is a conflict with `stale_request`, whose `head` is the epoch to ask again with. Begin with 0.
+	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2232,6 +2253,13 @@ func (x *DrainNodeRequest) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *DrainNodeRequest) GetSeenEpoch() uint64 {
+	if x != nil && x.SeenEpoch != nil {
+		return *x.SeenEpoch
+	}
+	return 0
 }
 
 type GetDrainRequest struct {
@@ -6103,20 +6131,26 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12'\n" +
 	"\x06grants\x18\x03 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"O\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\x82\x01\n" +
 	"\x10UpdateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x06grants\x18\x02 \x03(\v2\x0f.varve.v1.GrantR\x06grants\"E\n" +
+	"\x06grants\x18\x02 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\"\n" +
+	"\n" +
+	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
+	"\v_seen_epoch\"E\n" +
 	"\x10RevokeKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"access_key\x18\x02 \x01(\tR\taccessKey\"\x11\n" +
 	"\x0fListKeysRequest\"5\n" +
 	"\x10ListKeysResponse\x12!\n" +
-	"\x04keys\x18\x01 \x03(\v2\r.varve.v1.KeyR\x04keys\"H\n" +
+	"\x04keys\x18\x01 \x03(\v2\r.varve.v1.KeyR\x04keys\"{\n" +
 	"\x10SetPublicRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
-	"\x06public\x18\x02 \x01(\bR\x06public\"\x13\n" +
+	"\x06public\x18\x02 \x01(\bR\x06public\x12\"\n" +
+	"\n" +
+	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
+	"\v_seen_epoch\"\x13\n" +
 	"\x11SetPublicResponse\"\x0f\n" +
 	"\rStatusRequest\"\x85\n" +
 	"\n" +
@@ -6216,10 +6250,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04cell\x18\x14 \x01(\rR\x04cell\"\x12\n" +
 	"\x10ListNodesRequest\"9\n" +
 	"\x11ListNodesResponse\x12$\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0e.varve.v1.NodeR\x05nodes\">\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0e.varve.v1.NodeR\x05nodes\"q\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"%\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\"\n" +
+	"\n" +
+	"seen_epoch\x18d \x01(\x04H\x00R\tseenEpoch\x88\x01\x01B\r\n" +
+	"\v_seen_epoch\"%\n" +
 	"\x0fGetDrainRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xa3\x01\n" +
 	"\x05Drain\x12\x1a\n" +
@@ -6818,6 +6855,9 @@ func file_varvepb_varve_proto_init() {
 	if File_varvepb_varve_proto != nil {
 		return
 	}
+	file_varvepb_varve_proto_msgTypes[13].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[31].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[39].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[48].OneofWrappers = []any{
 		(*Change_Put)(nil),

@@ -325,6 +325,10 @@ func (m *UpdateKeyRequest) CloneVT() *UpdateKeyRequest {
 		}
 		r.Grants = tmpContainer
 	}
+	if rhs := m.SeenEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.SeenEpoch = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -400,6 +404,10 @@ func (m *SetPublicRequest) CloneVT() *SetPublicRequest {
 	r := new(SetPublicRequest)
 	r.Namespace = m.Namespace
 	r.Public = m.Public
+	if rhs := m.SeenEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.SeenEpoch = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -762,6 +770,10 @@ func (m *DrainNodeRequest) CloneVT() *DrainNodeRequest {
 	r := new(DrainNodeRequest)
 	r.Name = m.Name
 	r.Cancel = m.Cancel
+	if rhs := m.SeenEpoch; rhs != nil {
+		tmpVal := *rhs
+		r.SeenEpoch = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2866,6 +2878,13 @@ func (m *UpdateKeyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeenEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeenEpoch))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Grants) > 0 {
 		for iNdEx := len(m.Grants) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Grants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3042,6 +3061,13 @@ func (m *SetPublicRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeenEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeenEpoch))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Public {
 		i--
@@ -4053,6 +4079,13 @@ func (m *DrainNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeenEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeenEpoch))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Cancel {
 		i--
@@ -7785,6 +7818,9 @@ func (m *UpdateKeyRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SeenEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeenEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7845,6 +7881,9 @@ func (m *SetPublicRequest) SizeVT() (n int) {
 	}
 	if m.Public {
 		n += 2
+	}
+	if m.SeenEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeenEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8250,6 +8289,9 @@ func (m *DrainNodeRequest) SizeVT() (n int) {
 	}
 	if m.Cancel {
 		n += 2
+	}
+	if m.SeenEpoch != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeenEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11539,6 +11581,26 @@ func (m *UpdateKeyRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeenEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11893,6 +11955,26 @@ func (m *SetPublicRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Public = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeenEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14505,6 +14587,26 @@ func (m *DrainNodeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cancel = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeenEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,7 +35,7 @@ func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*va
 	}
 	sum := sha256.Sum256(nonce)
 	made := cluster.Granted(&clusterpb.Key{AccessKey: "VK" + base32.StdEncoding.EncodeToString(sum[:])[:18], Name: r.Name, Admin: r.Admin}, r.Grants...)
-	key, err := g.change(ctx, func(m *cluster.Map) (*clusterpb.Key, error) {
+	key, err := g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
 		earlier := m.Key(made.AccessKey)
 		if earlier != nil && (earlier.Name != made.Name || earlier.Revoked) {
 			return nil, errs.New(errs.Conflict, "the nonce has made another key, or one that has since been revoked")
@@ -50,7 +50,7 @@ func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*va
 
 // UpdateKey changes a key's rights in the namespaces that the request names.
 func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*varvepb.Key, error) {
-	return g.change(ctx, func(m *cluster.Map) (*clusterpb.Key, error) {
+	return g.change(ctx, r.SeenEpoch, func(m *cluster.Map) (*clusterpb.Key, error) {
 		key, err := find(m.KeyNamed(r.Name), r.Name)
 		if err != nil {
 			return nil, err
@@ -62,7 +62,7 @@ func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*va
 // RevokeKey ends a key for good. Its name may be given to another.
 func (g *Guard) RevokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest) (*varvepb.Key, error) {
 	accessKey := r.AccessKey
-	return g.change(ctx, func(m *cluster.Map) (*clusterpb.Key, error) {
+	return g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
 		accessKey = cmp.Or(accessKey, m.KeyNamed(r.Name).GetAccessKey())
 		key, err := find(m.Key(accessKey), cmp.Or(r.Name, r.AccessKey))
 		if err != nil {
@@ -89,7 +89,7 @@ func (g *Guard) SetPublic(ctx context.Context, r *varvepb.SetPublicRequest) (*va
 	if r.Public {
 		grant.Right = Read
 	}
-	_, err := g.change(ctx, func(m *cluster.Map) (*clusterpb.Key, error) {
+	_, err := g.change(ctx, r.SeenEpoch, func(m *cluster.Map) (*clusterpb.Key, error) {
 		if m.Namespace(r.Namespace) == nil {
 			return nil, cmp.Or(names.CheckNamespace(r.Namespace), error(errs.New(errs.NotFound, "there is no namespace %.80q", r.Namespace)))
 		}
@@ -115,7 +115,7 @@ func (g *Guard) ListKeys(ctx context.Context, _ *varvepb.ListKeysRequest) (*varv
 
 // change makes the root's record of a key what `want` says, given the newest map. A conflict may be with this very
 // change, applied twice, so only a look at the map tells what it means.
-func (g *Guard) change(ctx context.Context, want func(*cluster.Map) (*clusterpb.Key, error)) (*varvepb.Key, error) {
+func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluster.Map) (*clusterpb.Key, error)) (*varvepb.Key, error) {
 	if g.Open() {
 		return nil, errs.New(errs.Invalid, "this cluster runs without a token, so it has no keys and is open to all; start its nodes with --token-file")
 	}
@@ -134,6 +134,9 @@ func (g *Guard) change(ctx context.Context, want func(*cluster.Map) (*clusterpb.
 			return describe(key), nil
 		case proto.Equal(key, refused):
 			return nil, refusal
+		}
+		if err := m.CheckUnchanged(key.Epoch, seenEpoch); err != nil {
+			return nil, err
 		}
 		_, err = g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}})
 		if !errs.Is(err, errs.Conflict) {

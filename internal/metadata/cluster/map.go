@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -57,6 +58,17 @@ func (m *Map) ClusterID() string { return m.clusterID }
 
 // Epoch rises with every change.
 func (m *Map) Epoch() uint64 { return m.epoch }
+
+// CheckUnchanged refuses a request that was made before its record's last change, and says what to ask again with. It may be a late
+// copy of one that was applied, and then undone. A request that gives no epoch passes.
+func (m *Map) CheckUnchanged(changedAt uint64, seen *uint64) error {
+	if seen == nil || changedAt <= *seen {
+		return nil
+	}
+	err := errs.New(errs.Conflict, "it has been changed since the request was made; nothing was applied")
+	err.StaleRequest, err.Head = true, m.epoch
+	return err
+}
 
 // Root returns the Raft IDs of the root's voters, as its leader last reported them.
 func (m *Map) Root() []uint64 { return m.root }
