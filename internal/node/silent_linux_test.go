@@ -36,6 +36,16 @@ func TestCommitsThatAreOnlyAnnouncedHoldNoMemory(t *testing.T) {
 	d.want(200, "POST /v1/Commit", `{"namespace": "tiles", "changes": [{"path": "a", "put": {}}]}`+strings.Repeat(" ", 8<<20))
 }
 
+func TestS3DocumentsThatAreOnlyAnnouncedHoldNoMemory(t *testing.T) {
+	d := newDoor(t)
+	for i := range 20 {
+		if status := d.begin("POST /tiles?delete", "Content-Length: 3000000\r\nExpect: 100-continue\r\n\r\n"); status != http.StatusContinue {
+			t.Fatalf("beside %d silent documents, the next is told %d", i, status)
+		}
+	}
+	d.want(200, "POST /tiles?delete", "<Delete><Object><Key>a</Key></Object></Delete>")
+}
+
 func TestUnreadListingsAreBoundedAndGiveWay(t *testing.T) {
 	const list = `{"namespace": "tiles", "recursive": true, "limit": 1000}`
 	for name, request := range map[string][2]string{

@@ -9,9 +9,9 @@ import varve
 
 def test_a_client_of_another_cluster_is_refused(client, ns):
     assert client.config.cluster_id
-    with varve.Client(replace(client.config, cluster_id="another", retry_budget=0.1)) as astray:
-        with pytest.raises(varve.Unavailable, match="is meant for"):
-            astray.put(f"{ns}/a", b"a")
+    astray = varve.Client(replace(client.config, cluster_id="another", retry_budget=0.1))
+    with astray, pytest.raises(varve.Unavailable, match="is meant for"):
+        astray.put(f"{ns}/a", b"a")
     assert client.namespace(ns).head == 0
 
 

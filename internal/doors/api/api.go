@@ -187,30 +187,11 @@ func (d *door) admitCommit(next endpoint) endpoint {
 			return err
 		}
 		body, watched := patient.Body(w, r), *r
-		counted := &countedBody{body: body, shares: d.commitBytes, flow: admission.Flow{Key: caller.Name()}}
-		defer func() { d.commitBytes.Give(counted.flow, counted.bytes) }()
+		counted := patient.Count(body, d.commitBytes, caller.Name())
+		defer counted.Release()
 		body.Stalled, watched.Body = d.dropStalledCommit, io.NopCloser(counted)
 		return next(d, w, &watched, caller)
 	}
-}
-
-// countedBody takes its share as its bytes arrive, so that one which is only announced holds nothing.
-type countedBody struct {
-	body   io.Reader
-	shares *admission.Shares
-	flow   admission.Flow
-	bytes  int64
-}
-
-func (c *countedBody) Read(buffer []byte) (int, error) {
-	n, err := c.body.Read(buffer)
-	if n > 0 {
-		if err := c.shares.Take(context.Background(), c.flow, int64(n), 0); err != nil {
-			return 0, err
-		}
-		c.bytes += int64(n)
-	}
-	return n, err
 }
 
 func (d *door) dropStalledCommit() error {

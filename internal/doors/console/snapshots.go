@@ -81,9 +81,16 @@ func (v *visit) findSnapshot() (*cite.Citation, error) {
 func (v *visit) citedFiles() iter.Seq2[cite.File, error] {
 	return func(yield func(cite.File, error) bool) {
 		request := &varvepb.ListRequest{Namespace: v.Namespace, Ref: v.Ref, Recursive: true, Blocks: true}
+		release := func() {}
+		defer func() { release() }()
 		for {
 			list, err := call[varvepb.ListResponse](v, "List", request)
+			if release(); err == nil {
+				// The page stays in memory for as long as the visitor takes over its lines.
+				release, err = v.replies.Hold(v.r.Context(), v.accessKey, list.SizeVT())
+			}
 			if err != nil {
+				release = func() {}
 				yield(cite.File{}, err)
 				return
 			}

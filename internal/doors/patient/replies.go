@@ -19,16 +19,26 @@ type Replies struct{ shares *admission.Shares }
 // NewReplies returns a bound of which nothing is used.
 func NewReplies() *Replies { return &Replies{admission.NewShares("replies", replyBytesHeld)} }
 
+// Hold sets room aside for a reply that is written some other way, or refuses at once.
+func (r *Replies) Hold(ctx context.Context, key string, bytes int) (release func(), err error) {
+	if bytes <= smallReplyBytes {
+		return func() {}, nil
+	}
+	flow, weight := admission.Flow{Key: key}, int64(min(bytes, replyBytesHeld*3/4))
+	if err := r.shares.Take(ctx, flow, weight, 0); err != nil {
+		return nil, err
+	}
+	return func() { r.shares.Give(flow, weight) }, nil
+}
+
 // Send writes a reply, or else refuses it at once and writes nothing: to wait would be to hold it. So it is only for
 // requests that have changed nothing. A client that stalls while others are refused is dropped.
 func (r *Replies) Send(ctx context.Context, key string, w http.ResponseWriter, body []byte, begin func()) error {
-	if len(body) > smallReplyBytes {
-		flow, weight := admission.Flow{Key: key}, int64(min(len(body), replyBytesHeld*3/4))
-		if err := r.shares.Take(ctx, flow, weight, 0); err != nil {
-			return err
-		}
-		defer r.shares.Give(flow, weight)
+	release, err := r.Hold(ctx, key, len(body))
+	if err != nil {
+		return err
 	}
+	defer release()
 	begin()
 	_, _ = WriterUnless(w, r.shares.Wanted).Write(body) // The client has gone, and will ask again.
 	return nil

@@ -156,20 +156,15 @@ func (r *request) readXML(document any) error {
 	if err != nil {
 		return err
 	}
-	held := b.size
-	if held == gateway.UnknownSize {
-		held = maxXMLBytes
-	}
-	if held > maxXMLBytes {
+	if b.size > maxXMLBytes {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
-	if !r.xmlBytes.TryAcquire(held) {
-		return errs.New(errs.Overloaded, "the gateway is reading too many documents")
+	if r.incoming != nil {
+		r.incoming.Stalled = r.dropStalledXML
 	}
-	defer r.xmlBytes.Release(held)
-	buffer := bytes.NewBuffer(make([]byte, 0, held+bytes.MinRead))
-	_, err = buffer.ReadFrom(io.LimitReader(b, maxXMLBytes+1))
-	text := buffer.Bytes()
+	counted := patient.Count(b, r.xmlBytes, r.caller.Name())
+	defer counted.Release()
+	text, err := io.ReadAll(io.LimitReader(counted, maxXMLBytes+1))
 	if len(text) > maxXMLBytes || bytes.Count(text, []byte("<"))+bytes.Count(text, []byte("=")) > maxXMLPieces {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
@@ -182,6 +177,13 @@ func (r *request) readXML(document any) error {
 	defer r.xmlDecoders.Release(1)
 	if xml.Unmarshal(text, document) != nil {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
+	}
+	return nil
+}
+
+func (d *door) dropStalledXML() error {
+	if d.xmlBytes.Wanted() {
+		return errs.New(errs.Overloaded, "the document had stalled while others waited for the gateway's memory; nothing was applied")
 	}
 	return nil
 }

@@ -54,6 +54,16 @@ func (r *request) deleteObjects() error {
 	if len(asked.Deletions) == 0 || len(asked.Deletions) > maxDeletions {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
+	// The reply repeats the keys, escaped, and cannot be refused once they are deleted.
+	replyBytes := 0
+	for _, d := range asked.Deletions {
+		replyBytes += 5*(len(d.Key)+len(d.VersionId)) + 256
+	}
+	release, err := r.replies.Hold(r.ctx, r.caller.Name(), replyBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
 	version, err := r.deleteAll(asked.Deletions)
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
@@ -32,15 +33,16 @@ type door struct {
 	operations []operation
 	headers    map[string][]string
 	// xmlBytes and xmlDecoders bound the memory of requests' XML.
-	xmlBytes, xmlDecoders *semaphore.Weighted
-	replies               *patient.Replies
+	xmlBytes    *admission.Shares
+	xmlDecoders *semaphore.Weighted
+	replies     *patient.Replies
 }
 
 // New returns the handler of S3's requests, which name their bucket in the path.
 func New(g *gateway.Gateway, guard *access.Guard, log *slog.Logger) http.Handler {
 	return &door{
 		gateway: g, guard: guard, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(),
-		xmlBytes: semaphore.NewWeighted(xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce), replies: patient.NewReplies(),
+		xmlBytes: admission.NewShares("documents", xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce), replies: patient.NewReplies(),
 	}
 }
 
