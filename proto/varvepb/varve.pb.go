@@ -144,7 +144,7 @@ type Error struct {
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The paths at fault. In a conflict each has its present version, 0 if it is absent.
 	Paths []*PathVersion `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
-	// In a conflict, the namespace's newest version.
+	// In a conflict, the namespace's newest version; or, for a request with a `seen_epoch`, the map's epoch.
 	Head         uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The log has recorded this error as the request's outcome, so no other attempt was or will be applied.

@@ -1,0 +1,15 @@
+# Bug 27. `init` founded a second cluster, and clients used both
+
+**How it showed.** The three `--join` nodes came back empty, and a boot script's `init` founded a cluster beside the running one. A client with addresses in both was told `not_found` for
+acknowledged files, and was given versions twice. Keys and TLS did not help, since both clusters had the same token.
+
+**Cause.** `init` did not wait to be called if all its addresses were blank. No request said which cluster it was for.
+
+**Fix.** `init` always waits, and only then asks its addresses. A request carries `Varve-Cluster`, and a node of another cluster refuses it as `unavailable`, so the client goes on to the next.
+The Go and Python clients take the ID from the config's `cluster_id`, which `varve dev`, `key create --write-config` and `varve config --cluster-id` write, or else from the first reply.
+
+**What cannot be had.** A blank node that its cluster cannot reach cannot tell that there is one. A client that was never told an ID, as S3's are not, cannot tell which of two clusters is meant.
+
+**Tests.** `TestInitWaitsToBeCalledEvenIfAllItsAddressesAreBlank`, `TestAClientKeepsToItsClusterWhenAnAddressBecomesAnothers`, `python/tests/test_clusters.py`.
+
+**Cost.** `init` answers no sooner than 2.5 s after its node's start. A request has one more header, which older nodes ignore.

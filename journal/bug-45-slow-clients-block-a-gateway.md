@@ -1,0 +1,17 @@
+# Bug 45. A few silent or slow clients blocked a gateway
+
+**How it showed.** Admission had cured the first cases: stalled uploads are dropped (`Publish.Stalled`), and a long download keeps only 8 MiB ahead. Their siblings were left. Four slow readers of a
+120 MiB file, 50 of any large one, or three slow senders of large blocks took all the buffers. Ten silent connections blocked every S3 request that has a document, and two had other commits refused.
+
+**Cause.** Memory was reserved before its bytes came, or kept while a client took its time, and the buffers were not shared out.
+
+**Fix.**
+- A `Commit` and a document of S3's take memory as their bytes arrive.
+- A read of over 16 MiB holds its version, and is no longer fetched whole. That limit was 128 MiB.
+- Downloads, and large blocks that are still arriving, are shared out by flow.
+- A reader that stalls is dropped if others want its memory.
+
+**Tests.** `TestOneKeysSlowReaders…`, `TestOneKeysSlowSenders…`, `TestASlowReaderOfAFullBlockHoldsLittleOfIt`, `TestCommitsThatAreOnlyAnnouncedHoldNoMemory`, `TestS3DocumentsThatAreOnlyAnnouncedHoldNoMemory`.
+
+**Cost.** One flow fills two full blocks at a time on a gateway, where it could fill three, and its downloads hold 192 MiB. Where versions expire, a read of 16 to 128 MiB costs a hold's entries.
+A large `Commit` may be refused after some of its bytes. Speed was not measured. Two flows that both keep sending slowly can still take all the room for full blocks.
