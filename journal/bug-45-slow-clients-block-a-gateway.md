@@ -1,6 +1,6 @@
 # Bug 45. A few silent or slow clients blocked a gateway
 
-**How it showed.** Admission had cured the first cases: stalled uploads are dropped (`Publish.Stalled`), and a long download keeps only 8 MiB ahead. Their siblings were left. Four slow readers of a
+**How it showed.** Admission had cured the first cases: uploads are shared out by flow (`admission.Shares`) and dropped when they stall, and a long download keeps only 8 MiB ahead. Their siblings were left. Four slow readers of a
 120 MiB file, 50 of any large one, or three slow senders of large blocks took all the buffers. Ten silent connections blocked every S3 request that has a document, and two had other commits refused.
 
 **Cause.** Memory was reserved before its bytes came, or kept while a client took its time, and the buffers were not shared out.
