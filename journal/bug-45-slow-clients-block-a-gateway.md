@@ -7,11 +7,11 @@
 
 **Fix.**
 - A `Commit` and a document of S3's take memory as their bytes arrive.
-- A read of over 16 MiB holds its version, and is no longer fetched whole. That limit was 128 MiB.
+- Reads of over 16 MiB are fetched whole only within 64 MiB for them all. The others hold their versions.
 - Downloads, and large blocks that are still arriving, are shared out by flow.
 - A reader that stalls is dropped if others want its memory.
 
-**Tests.** `TestOneKeysSlowReaders…`, `TestOneKeysSlowSenders…`, `TestASlowReaderOfAFullBlockHoldsLittleOfIt`, `TestCommitsThatAreOnlyAnnouncedHoldNoMemory`, `TestS3DocumentsThatAreOnlyAnnouncedHoldNoMemory`.
+**Tests.** `TestOneKeysSlowReaders…`, `TestOneKeysSlowSenders…`, `TestAFewSlowReadersOfAFullBlock…`, `TestCommitsThatAreOnlyAnnouncedHoldNoMemory`, `TestS3DocumentsThatAreOnlyAnnouncedHoldNoMemory`.
 
-**Cost.** One flow fills two full blocks at a time on a gateway, where it could fill three, and its downloads hold 192 MiB. Where versions expire, a read of 16 to 128 MiB costs a hold's entries.
+**Cost.** One flow fills two full blocks at a time on a gateway, where it could fill three, and its downloads hold 192 MiB. Where versions expire, a read of 16 to 128 MiB may cost a hold's entries.
 A large `Commit` may be refused after some of its bytes. Speed was not measured. Two flows that both keep sending slowly can still take all the room for full blocks.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -87,6 +89,8 @@ type Gateway struct {
 	intake                     *block.Buffers
 	// fetched and filling share out the buffers, which a slow client holds for long. A request takes one of the two.
 	fetched, filling *admission.Shares
+	// unheld bounds the large downloads that may be fetched whole.
+	unheld *semaphore.Weighted
 	// mostFillingBytes is the most that one buffer counts for in filling.
 	mostFillingBytes int64
 	buffers          *block.Buffers
@@ -117,6 +121,7 @@ func New(c Config) *Gateway {
 		intake:           block.NewBuffers(3 * part),
 		fetched:          admission.NewShares("downloads", 8*part),
 		filling:          admission.NewShares("large blocks", fillingBytes),
+		unheld:           semaphore.NewWeighted(2 * part),
 		mostFillingBytes: fillingBytes * 3 / 4,
 		buffers:          buffers,
 		records:          newRecords(c.Log),

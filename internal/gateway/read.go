@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -15,10 +17,12 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A download within these can be fetched at once, and so needs no hold on its version. A slow reader keeps all of it in memory.
+// A download within these can be fetched at once, and so needs no hold on its version. A slow reader then keeps all of it in memory, so
+// those of over alwaysAtOnceBytes do that only while the gateway has room set aside for them.
 const (
-	atOnceBytes  = 2 * aheadBytes
-	atOnceBlocks = 16
+	atOnceBytes       = 2 * block.MaxBytes
+	alwaysAtOnceBytes = 2 * aheadBytes
+	atOnceBlocks      = 16
 )
 
 const holdPatience = 2 * time.Second
@@ -47,6 +51,8 @@ type Download struct {
 	first   *pb.Located
 	// branch is set if the ref names one. It has no version to hold, or to go on at.
 	branch bool
+	// atOnce is set if all of it may be fetched ahead of its reader.
+	atOnce bool
 	// unhold lets go of what keeps the file from being collected.
 	unhold func()
 	failed bool
@@ -78,8 +84,11 @@ func (d *Download) find(ctx context.Context, ref string) error {
 // version is held for as long as the reader takes (rule 6).
 func (g *Gateway) Open(ctx context.Context, a Address) (*Download, error) {
 	d, err := g.Peek(ctx, a)
-	if err != nil || d.fitsAtOnce() {
+	if err != nil {
 		return d, err
+	}
+	if d.atOnce = d.takeRoomForAll(); d.atOnce {
+		return d, nil
 	}
 	if names.IsTransaction(a.Ref) {
 		d.unhold = g.keepAlive(ctx, d.ns, a.Ref, func(error) {})
@@ -111,8 +120,17 @@ func (g *Gateway) Open(ctx context.Context, a Address) (*Download, error) {
 	return d, nil
 }
 
-func (d *Download) fitsAtOnce() bool {
-	return len(d.first.Places) <= atOnceBlocks && d.Length <= atOnceBytes
+func (d *Download) takeRoomForAll() bool {
+	switch {
+	case len(d.first.Places) > atOnceBlocks || d.Length > atOnceBytes:
+		return false
+	case d.Length <= alwaysAtOnceBytes:
+		return true
+	case !d.g.unheld.TryAcquire(int64(d.Length)):
+		return false
+	}
+	d.unhold = sync.OnceFunc(func() { d.g.unheld.Release(int64(d.Length)) })
+	return true
 }
 
 // Close ends the download's hold, if it has one.

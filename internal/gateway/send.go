@@ -89,7 +89,7 @@ func (d *Download) sendAhead(ctx context.Context, w io.Writer) (err error) {
 	a := &readAhead{Download: d, window: semaphore.NewWeighted(aheadBytes + restBytes), fetches: make(chan fetch, mostPieces)}
 	a.fetching.SetLimit(fetchesAtOnce)
 	a.window.TryAcquire(restBytes)
-	if d.fitsAtOnce() {
+	if d.atOnce {
 		defer time.AfterFunc(unheldPatience, func() { a.window.Release(restBytes) }).Stop()
 	}
 	ctx, stop := context.WithCancelCause(ctx)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 )
@@ -55,11 +56,18 @@ func TestOneKeysSlowReadersLeaveMemoryForAnothers(t *testing.T) {
 	r.wantFile("a", data)
 }
 
-func TestASlowReaderOfAFullBlockHoldsLittleOfIt(t *testing.T) {
+func TestAFewSlowReadersOfAFullBlockLeaveMemoryForTheirOwnKey(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil, 0)
-	if r.open("a", make([]byte, block.MaxBytes)).fitsAtOnce() {
-		t.Error("it would be fetched whole, and kept for as long as its reader takes")
+	r.open("a", make([]byte, block.MaxBytes)).Close()
+	r.eventually("the upload's buffer is back", func() bool { return r.buffers.InUseBytes() == 0 })
+	r.crowd(7, r.readSlowly)
+	r.eventually("one has fetched it all", func() bool { return r.buffers.InUseBytes() >= block.MaxBytes })
+	// The others would be doing the same by now.
+	for began := time.Now(); time.Since(began) < 2*unheldPatience; time.Sleep(10 * time.Millisecond) {
+		if held := r.buffers.InUseBytes(); held > 2*block.MaxBytes+7*aheadBytes {
+			t.Fatalf("they hold %d MiB", held>>20)
+		}
 	}
 }
 
