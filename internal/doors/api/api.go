@@ -41,12 +41,13 @@ type door struct {
 	log         *slog.Logger
 	methods     map[string]endpoint
 	commitBytes *admission.Shares
+	replies     *patient.Replies
 	readers     sync.Pool // of *bufio.Reader
 }
 
 // New returns the handler of everything under /v1/ except Init, which a node answers before it has a gateway.
 func New(g *gateway.Gateway, f *admin.Fleet, guard *access.Guard, log *slog.Logger) http.Handler {
-	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld)}
+	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld), replies: patient.NewReplies()}
 	d.methods = d.listMethods(f)
 	d.readers.New = func() any { return bufio.NewReaderSize(nil, readBufferBytes) }
 	return d
@@ -118,11 +119,25 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 			d.nameGateways(w, request.Name)
 		}
 		response, err := serve(caller.Context(r.Context()), request)
-		if err == nil {
-			writeMessage(w, wantsBinary(r), http.StatusOK, response)
+		if err != nil {
+			return err
 		}
-		return err
+		if tellsOfChange(response) {
+			writeMessage(w, wantsBinary(r), http.StatusOK, response)
+			return nil
+		}
+		contentType, body := encode(wantsBinary(r), response)
+		return d.replies.Send(r.Context(), caller.Name(), w, body, func() { beginMessage(w, http.StatusOK, contentType, body) })
 	}
+}
+
+// tellsOfChange picks the replies that must never be refused. Those of the other changes are too small for that.
+func tellsOfChange(response proto.Message) bool {
+	switch response.(type) {
+	case *varvepb.Outcome, *varvepb.Key, *varvepb.Namespace, *varvepb.RemoveNodeResponse, *varvepb.InitResponse:
+		return true
+	}
+	return false
 }
 
 // nameGateways tells a caller that may use a namespace where its small requests should go.
@@ -138,6 +153,12 @@ func (d *door) nameGateways(w http.ResponseWriter, namespace string) {
 func readRequest(w http.ResponseWriter, r *http.Request, request proto.Message, maxBytes int64) error {
 	if r.Method != http.MethodPost {
 		return errs.New(errs.Invalid, "a method is called with POST")
+	}
+	if r.URL.RawQuery != "" {
+		return errs.New(errs.Invalid, "a method takes no query; all that it is told goes in its body")
+	}
+	if err := checkHeaders(r, "a method's conditions and its key go in its body"); err != nil {
+		return err
 	}
 	body, err := io.ReadAll(io.LimitReader(patient.Body(w, r), maxBytes+1))
 	binary := r.Header.Get("Content-Type") == varvepb.ContentType
@@ -165,17 +186,10 @@ func (d *door) admitCommit(next endpoint) endpoint {
 		if err := caller.MayWriteSomewhere(r.Context()); err != nil {
 			return err
 		}
-		size := int64(maxCommitBytes)
-		if r.ContentLength >= 0 {
-			size = min(size, r.ContentLength)
-		}
-		flow := admission.Flow{Key: gateway.CallerOf(caller.Context(r.Context()))}
-		if err := d.commitBytes.Take(r.Context(), flow, size, 0); err != nil {
-			return err
-		}
-		defer d.commitBytes.Give(flow, size)
 		body, watched := patient.Body(w, r), *r
-		body.Stalled, watched.Body = d.dropStalledCommit, io.NopCloser(body)
+		counted := patient.Count(body, d.commitBytes, caller.Name())
+		defer counted.Release()
+		body.Stalled, watched.Body = d.dropStalledCommit, io.NopCloser(counted)
 		return next(d, w, &watched, caller)
 	}
 }
@@ -234,6 +248,12 @@ func writeError(w http.ResponseWriter, r *http.Request, status int, e *errs.Erro
 }
 
 func writeMessage(w http.ResponseWriter, binary bool, status int, m proto.Message) {
+	contentType, body := encode(binary, m)
+	beginMessage(w, status, contentType, body)
+	_, _ = patient.Writer(w).Write(body) // The client has gone, and will ask again.
+}
+
+func encode(binary bool, m proto.Message) (contentType string, body []byte) {
 	contentType, marshal := varvepb.ContentType, proto.Marshal
 	if !binary {
 		contentType, marshal = "application/json", protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal
@@ -243,8 +263,11 @@ func writeMessage(w http.ResponseWriter, binary bool, status int, m proto.Messag
 		// The request may have been applied, and no reply at all says just that.
 		panic(http.ErrAbortHandler)
 	}
+	return contentType, body
+}
+
+func beginMessage(w http.ResponseWriter, status int, contentType string, body []byte) {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
-	_, _ = patient.Writer(w).Write(body) // The client has gone, and will ask again.
 }

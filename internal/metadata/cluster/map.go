@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -33,8 +34,9 @@ type Map struct {
 	// anywhere is for what no cell can take.
 	anywhere *copysets
 
-	namespaces []*clusterpb.Namespace
-	idsByName  map[string]uint64
+	namespaces    []*clusterpb.Namespace
+	idsByName     map[string]uint64
+	archivedEpoch uint64
 
 	keys []*clusterpb.Key
 
@@ -56,6 +58,17 @@ func (m *Map) ClusterID() string { return m.clusterID }
 
 // Epoch rises with every change.
 func (m *Map) Epoch() uint64 { return m.epoch }
+
+// CheckUnchanged refuses a request that was made before its record's last change, and says what to ask again with. It may be a late
+// copy of one that was applied, and then undone. A request that gives no epoch passes.
+func (m *Map) CheckUnchanged(changedAt uint64, seen *uint64) error {
+	if seen == nil || changedAt <= *seen {
+		return nil
+	}
+	err := errs.New(errs.Conflict, "it has been changed since the request was made; nothing was applied")
+	err.StaleRequest, err.Head = true, m.epoch
+	return err
+}
 
 // Root returns the Raft IDs of the root's voters, as its leader last reported them.
 func (m *Map) Root() []uint64 { return m.root }
@@ -109,7 +122,7 @@ func (m *Map) Namespace(name string) *clusterpb.Namespace {
 	return nil
 }
 
-// NamespaceByID returns a namespace, even a deleted one, or nil.
+// NamespaceByID returns a namespace, even a deleted one unless that is archived, or nil.
 func (m *Map) NamespaceByID(id uint64) *clusterpb.Namespace {
 	if i, found := findNamespace(m.namespaces, id); found {
 		return m.namespaces[i]
@@ -128,7 +141,7 @@ func findNamespace(sorted []*clusterpb.Namespace, id uint64) (int, bool) {
 func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 	delta := &clusterpb.Delta{
 		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch,
-		Root: m.root, RootReplicaSet: m.rootReplicaSet,
+		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch,
 	}
 	for _, node := range m.nodes {
 		if epoch == 0 || node.Epoch > epoch {
@@ -136,7 +149,7 @@ func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 		}
 	}
 	for _, namespace := range m.namespaces {
-		if epoch == 0 || namespace.Epoch > epoch {
+		if epoch == 0 || epoch < m.archivedEpoch || namespace.Epoch > epoch {
 			delta.Namespaces = append(delta.Namespaces, namespace)
 		}
 	}
@@ -163,6 +176,7 @@ func (m *Map) with(delta *clusterpb.Delta) *Map {
 	if len(delta.GetNodes()) > 0 {
 		next.putNodes(delta.Nodes)
 	}
+	next.dropArchived(delta)
 	if len(delta.GetNamespaces()) > 0 {
 		next.putNamespaces(delta.Namespaces)
 	}

@@ -92,6 +92,7 @@ func Open(c Config) (*Server, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.running.Go(func() { s.followDirectory(ctx) })
+	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.lead(ctx) })
 	for range queryWorkers {
 		s.running.Go(func() { s.runQueries(ctx) })
@@ -120,6 +121,9 @@ func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machi
 		return nil, err
 	}
 	s.replicas.Store(group, r)
+	if r.now().SealIndex != 0 {
+		s.agenda.add(r) // It may never apply another entry.
+	}
 	return r, nil
 }
 
