@@ -6,7 +6,7 @@
 **Cause.** Memory was reserved before its bytes came, or kept while a client took its time, and the buffers were not shared out.
 
 **Fix.**
-- A `Commit` and a document of S3's take memory as their bytes arrive.
+- A `Commit` takes memory as its bytes arrive, and a document of S3's once 32 KiB have, within its key's share.
 - Reads of over 16 MiB are fetched whole only within 64 MiB for them all. The others hold their versions.
 - Downloads, and large blocks that are still arriving, are shared out by flow.
 - A reader that stalls is dropped if others want its memory.

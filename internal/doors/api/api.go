@@ -189,16 +189,9 @@ func (d *door) admitCommit(next endpoint) endpoint {
 		body, watched := patient.Body(w, r), *r
 		counted := patient.Count(body, d.commitBytes, caller.Name())
 		defer counted.Release()
-		body.Stalled, watched.Body = d.dropStalledCommit, io.NopCloser(counted)
+		body.Stalled, watched.Body = counted.Stalled, io.NopCloser(counted)
 		return next(d, w, &watched, caller)
 	}
-}
-
-func (d *door) dropStalledCommit() error {
-	if d.commitBytes.Wanted() {
-		return errs.New(errs.Overloaded, "the commit had stalled while others waited for the gateway's memory; nothing was applied")
-	}
-	return nil
 }
 
 func (d *door) commit(ctx context.Context, r *varvepb.CommitRequest) (*varvepb.Outcome, error) {

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // Counted is a body that is read into memory. It takes its key's share as its bytes arrive, so one that is only announced holds nothing.
@@ -29,6 +30,14 @@ func (c *Counted) Read(buffer []byte) (int, error) {
 		c.bytes += int64(n)
 	}
 	return n, err
+}
+
+// Stalled is for the Reader beneath. It drops a body that holds memory worth having, if others want that.
+func (c *Counted) Stalled() error {
+	if c.bytes > smallReplyBytes && c.shares.Wanted() {
+		return errs.New(errs.Overloaded, "the request had stalled while others waited for the gateway's memory; nothing was applied")
+	}
+	return nil
 }
 
 // Release gives back all that has been read.

@@ -14,6 +14,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway"
@@ -29,6 +30,7 @@ const (
 
 	// The largest document lists 10,000 parts. A tag or an attribute costs a few bytes to send and a hundred to decode.
 	maxXMLBytes       = 3 << 20
+	smallXMLBytes     = 32 << 10
 	xmlBytesHeld      = 10 * maxXMLBytes
 	xmlDecodersAtOnce = 2
 	maxXMLPieces      = 120_000
@@ -159,12 +161,22 @@ func (r *request) readXML(document any) error {
 	if b.size > maxXMLBytes {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
-	if r.incoming != nil {
+	// A document that is small, or only announced, holds no share. A large one is allocated once.
+	text, err := io.ReadAll(io.LimitReader(b, smallXMLBytes))
+	if b.end == nil {
+		flow, held := admission.Flow{Key: r.caller.Name()}, b.size
+		if held == gateway.UnknownSize {
+			held = maxXMLBytes
+		}
+		if err := r.xmlBytes.Take(r.ctx, flow, held, 0); err != nil {
+			return err
+		}
+		defer r.xmlBytes.Give(flow, held)
 		r.incoming.Stalled = r.dropStalledXML
+		buffer := bytes.NewBuffer(append(make([]byte, 0, held+bytes.MinRead), text...))
+		_, err = buffer.ReadFrom(io.LimitReader(b, maxXMLBytes+1-b.read))
+		text = buffer.Bytes()
 	}
-	counted := patient.Count(b, r.xmlBytes, r.caller.Name())
-	defer counted.Release()
-	text, err := io.ReadAll(io.LimitReader(counted, maxXMLBytes+1))
 	if len(text) > maxXMLBytes || bytes.Count(text, []byte("<"))+bytes.Count(text, []byte("=")) > maxXMLPieces {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
