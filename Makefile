@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build test test-tools race-build faults fuzz simulate mutants ordeal model seeds soak scale-bench peers lint alerts proto profile reference demo clean
+.PHONY: build test test-tools race-build faults promise-check fuzz simulate mutants ordeal model seeds soak scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 # The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
@@ -97,6 +97,14 @@ MINUTES ?= 2.5
 faults: SEEDS = 50
 faults: build
 	CGO_ENABLED=$(if $(findstring --race,$(FLAGS)),1,0) bin/varve-lab faults --first $(FIRST) --seeds $(SEEDS) --minutes $(MINUTES) --at-once $(JOBS) $(FLAGS)
+
+# Twelve processes against docs/promise-list.md, from outside. The kinds of fault are dealt out to PARTS runs side by side, with the
+# seeds from FIRST on, and each is met once. A run needs root, four cores and 6 GiB of memory. FLAGS go to check.py.
+PARTS ?= 1
+promise-check: build
+	scripts/need-promise-check.sh
+	seq $(PARTS) | xargs -P $(PARTS) -I % sh -c '.tools/python/bin/python lab/promise-check/check.py --varve bin/varve \
+		--seed $$(($(FIRST) + % - 1)) --part %/$(PARTS) $(FLAGS)'
 
 # Whole clusters on simulated time, network and disks, one for each seed and JOBS at once. A failure prints the command that
 # replays it. REPLAYS runs each seed so often again and compares the traces. OVERLAY is a file as for `go build -overlay`.

@@ -1,0 +1,141 @@
+"""Jobs at the S3 door. They write to and read from the same paths as the others, so one model judges both doors."""
+import base64
+import hashlib
+import hmac
+import re
+import time
+import urllib.parse
+from functools import partial
+from xml.etree import ElementTree
+
+from cluster import together
+from load import Job
+from model import MIB, content, digest
+
+quote = partial(urllib.parse.quote, safe="")
+
+
+def sign(key, verb, host, path, query, headers, body):
+    """Adds a signature of version 4 to the headers. `query` is in its canonical form."""
+    stamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+    scope = f"{stamp[:8]}/us-east-1/s3/aws4_request"
+    headers = {"host": host, "x-amz-date": stamp, "x-amz-content-sha256": hashlib.sha256(body).hexdigest(), **headers}
+    names = sorted(headers)
+    request = "\n".join([verb, path, query, *(f"{name}:{headers[name]}" for name in names), "", ";".join(names), headers["x-amz-content-sha256"]])
+    secret = f"AWS4{key['secret_key']}".encode()
+    for part in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{stamp}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"]:
+        secret = hmac.digest(secret, part.encode(), "sha256")
+    return headers | {"authorization": f"AWS4-HMAC-SHA256 Credential={key['access_key']}/{scope}, SignedHeaders={';'.join(names)}, Signature={secret.hex()}"}
+
+
+def version_of(headers):
+    """What a transaction has written itself has none."""
+    return int(re.sub(r"\D", "", headers.get("X-Amz-Version-Id", "")) or 0)
+
+
+class S3Job(Job):
+    def s3(self, verb, ref, path, query=None, body=b"", headers=None, sent=None, timeout=None):
+        """`sent` goes out in place of the body that was signed."""
+        path = f"/{self.ns}{ref and '--' + ref}{path and '/' + path}"
+        query = "&".join(f"{name}={quote(str(value))}" for name, value in sorted((query or {}).items()))
+        headers = headers or {}
+        if self.key:
+            headers = sign(self.key, verb, f"127.0.0.1:{self.node.port}", path, query, headers, body)
+        return self.http(verb, path + (query and "?" + query), body if sent is None else sent, headers, timeout, with_key=False)
+
+    def get(self, ref, path, size=0):
+        span = sorted(self.rng.choices(range(size), k=2)) if size and self.rng.random() < .3 else []
+        call, reply = self.s3("GET", ref, path, headers=span and {"range": "bytes=%d-%d" % tuple(span)})
+        got = reply and [version_of(reply[0]), digest(self.ns, reply[1])]
+        return self.note("get", ref, call, path=path, span=span, got=got, at=reply and int(reply[0]["Varve-At"]), etag=reply and reply[0]["ETag"], via="P67")
+
+    def list_objects(self, ref):
+        query, pages, sizes = {"list-type": 2, "prefix": "d/", "max-keys": self.rng.choice([3, 1000])}, [], {}
+        while not pages or query["continuation-token"]:
+            call, reply = self.s3("GET", ref, "", query)
+            if not reply:
+                return None if pages else self.note("sizes", ref, call, via="P69")
+            page = ElementTree.fromstring(reply[1])
+            pages.append((call["t0"], int(reply[0]["Varve-At"])))
+            sizes |= {entry.findtext("{*}Key"): int(entry.findtext("{*}Size")) for entry in page.iterfind("{*}Contents")}
+            query["continuation-token"] = page.findtext("{*}NextContinuationToken")
+        self.at = pages[0][1]
+        return self.note("sizes", ref, call, t0=pages[0][0], pages=len(pages) > 1, at=self.at, last_at=pages[-1][1], got=sizes, via="P69")
+
+    def put_object(self, write, headers=None, **more):
+        _, path, token = write["ops"][0]
+        call, reply = self.s3("PUT", "", path, body=content(token), headers=headers, **more)
+        if reply:
+            self.run.observe("P72", "an ETag is the MD5", reply[0]["ETag"] == f'"{hashlib.md5(content(token)).hexdigest()}"', [True], write["id"])
+        return self.tried(write, call, reply and {"version": version_of(reply[0]), "replayed": False})
+
+    def plan_object(self, path, **more):
+        """A PUT writes one file, and so no z/<id>. It is known in the end by its bytes."""
+        write = self.plan(["put", path, self.fresh()], message="", **{"via": "P67"} | more)
+        write["ops"].pop()
+        return write
+
+    def stage(self, ref, op):
+        return self.s3("PUT", ref, op[1], body=content(op[2]))[0] if op[1].startswith("d/") else super().stage(ref, op)
+
+    def token(self, duplicates=0):
+        return self.fresh()
+
+    def reader(self):
+        draw, old = self.rng.random(), f"v{max(0, self.at - int(self.rng.expovariate(1 / 8)))}"
+        if draw < .6:
+            self.get("" if draw < .4 else old, self.path())
+        else:
+            self.list_objects("" if draw < .9 else old)
+
+    def writer(self):
+        """Only in a namespace that keeps every version."""
+        draw, path = self.rng.random(), self.path()
+        if draw < .4:
+            self.put_object(self.plan_object(path), timeout=self.rng.choice([None, None, .01]))
+        elif draw < .8 and (seen := self.get("", path))["code"] in ("ok", "not_found"):  # three race on one condition
+            header = {"if-match": seen["etag"]} if seen["got"] else {"if-none-match": "*"}
+            cond = {"if_object": seen["got"] or [0, None], "via": "P68"}
+            together(*[partial(self.fork().put_object, self.plan_object(path, **cond), header) for _ in range(3)])
+        elif draw < .9:
+            self.spoil(self.plan_object(path, cut_short=True, via="P70"))
+        else:
+            ref = self.rng.choice(["cited", "v1"])
+            self.expect("P69", "a snapshot or a version takes no write", self.s3("PUT", ref, "d/0", body=b"x")[0], "invalid", "denied")
+
+    def spoil(self, write):
+        data, draw = content(write["ops"][0][2]), self.rng.randrange(3)
+
+        def cut():
+            yield data[:-1]
+            raise ConnectionAbortedError
+        if draw == 0:
+            self.put_object(write, sent=data[:-1] + bytes([data[-1] ^ 1]))
+        elif draw == 1:
+            self.put_object(write, {"content-md5": base64.b64encode(bytes(16)).decode()})
+        else:
+            self.put_object(write, {"content-length": str(len(data))}, sent=cut())
+
+    def multipart(self):
+        """Sends a part twice, completes the upload at two gateways at once, and reads it."""
+        path, parts, tags = f"m{next(self.run.serial)}", {}, {}
+        if not (reply := self.s3("POST", "", path, {"uploads": ""})[1]):
+            return
+        upload = {"uploadId": ElementTree.fromstring(reply[1]).findtext("{*}UploadId")}
+        for number, size in [(2, 70000), (1, 5 * MIB), (2, 300000)]:
+            parts[number] = content(f"{self.rng.random()}:{size}")
+            if not (reply := self.fork().s3("PUT", "", path, upload | {"partNumber": number}, parts[number])[1]):
+                return
+            tags[number] = reply[0]["ETag"]
+        self.expect("P71", "an upload is not seen before it is complete", self.s3("GET", "", path)[0], "not_found")
+        listed = "".join(f"<Part><PartNumber>{number}</PartNumber><ETag>{tags[number]}</ETag></Part>" for number in (1, 2))
+        body = f"<CompleteMultipartUpload>{listed}</CompleteMultipartUpload>".encode()
+        calls = [call for call, _ in together(*[partial(self.fork().s3, "POST", "", path, upload, body) for _ in range(2)])]
+        codes, (call, reply) = {call["code"] for call in calls}, self.fork().s3("GET", "", path)
+        allowed = ["ok"] if "ok" in codes else ["ok", "not_found"] if codes & {"unknown", "lost"} else ["not_found"]
+        self.expect("P71", "an upload is there if it was completed, and only then", call | {"completions": calls}, *allowed)
+        if reply:
+            self.run.observe("P71", "an object is its parts as they were last sent", reply[1] == parts[1] + parts[2], [True], path)
+            if log := self.rpc("Log", path=path)[1]:
+                self.run.observe("P71", "to complete an upload is one commit", len(log["entries"]), [1], [path, calls])
+        self.s3("DELETE", "", path)
