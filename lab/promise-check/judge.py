@@ -117,7 +117,8 @@ def judge_lives(rec, check):
     lives, strays = collections.defaultdict(dict), collections.Counter()
     for life in rec["lives"]:
         t, created = life["create"][0]["t0"], life["create"][-1]
-        check("P29", created["code"] in NO_ANSWER | {"ok"}, "a name is free after a deletion", t, life)
+        check("P21", created["code"] != "invalid", "a good creation is not invalid", t, life)
+        check("P29", created["code"] in NO_ANSWER | {"ok", "invalid"}, "a name is free after a deletion", t, life)
         if life["write"] and life["write"][-1]["code"] not in NO_ANSWER:
             check("P29", life["version"] == 1 or life["version"] and strays[life["ns"]], "a new namespace takes a write, as version 1", t, life)
         life["stray"] = any(c["code"] in DOUBT for c in life["write"])  # such a write may yet land in a later life

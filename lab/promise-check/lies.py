@@ -38,6 +38,7 @@ def about_the_cluster(rec):
     life = last(rec["lives"], lambda x: x.get("version") == 1 and not x["stray"] and [c["code"] for c in x["delete"]] == ["ok"])
     if life:
         yield "P29", {}, life, {"create": [life["create"][-1] | {"code": "conflict"}]}
+        yield "P21", {}, life, {"create": [life["create"][-1] | {"code": "invalid"}]}
         yield "P29", {}, life, {"version": None}
         seen = {"ns": life["ns"], "ref": "", "code": "lost", "t0": life["write"][-1]["t1"] + 1e-9, "t1": life["write"][-1]["t1"] + 2e-9}
         yield "P29", {"sightings": [seen]}, seen, {"code": "not_found"}

@@ -155,7 +155,7 @@ class Run:
         client, t0 = Job(self, ns, node, 15), now()
         ok = any(succeeds(client) for _ in tries(GO_ON_WITHIN))
         last = None if ok else next((c for c in reversed(self.rec["reads"] + [t for w in self.rec["writes"][-2000:] for t in w["tries"]])
-                                     if (c["ns"], c["node"]) == (ns, node.name) and c["code"] != "ok" and c["t0"] > t0), None)
+                                     if (c["ns"], c["node"]) == (ns, node.name) and c["code"] not in ("ok", "denied") and c["t0"] > t0), None)
         self.rec["probes"].append({"promise": promise, "ns": ns, "node": node.name, "t0": t0, "t1": now(), "ok": ok, "last": last})
 
     def carry_on(self, promise, gateways, spaces=BUSY, read=True):
