@@ -41,11 +41,13 @@ def report(folder, args):
     with gzip.open(folder / "record.json.gz", "rt") as file:
         rec = json.load(file)
     verdict = judge(rec)
+    shown = set()  # A breach that counts for several promises is shown under the first.
     for promise in [p for p in PROMISES if p in verdict.breaches]:
         groups = collections.defaultdict(list)
         for breach in verdict.breaches[promise]:
             groups[breach["what"], "" if promise == "P22" else breach["fault"]].append(breach)
-        for (what, _), found in list(groups.items())[:6]:
+        for (what, _), found in [group for group in groups.items() if id(group[1][0]) not in shown][:6]:
+            shown.update(map(id, found))
             print(f"BREACH {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:900]}")
     never_failed = verdict.kinds - {(promise, breach["what"]) for promise, found in verdict.breaches.items() for breach in found}
     lies = [] if rec["harness"] or args.no_self_test else list(self_test(rec, never_failed, set(verdict.breaches)))

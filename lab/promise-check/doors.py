@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 import wire
-from load import Client, Job
+from load import Client, Job, put
 from model import TXN_LIFE, content, digest
 from s3 import S3Job
 from wire import now
@@ -35,8 +35,8 @@ class TreeJob(Job):
 
 
 class CommandJob(TreeJob):
-    def varve(self, *args):
-        call, result = wire.command(self.run.args.varve, *args, "--config", self.run.config_file)
+    def varve(self, *args, kill_after=None):
+        call, result = wire.command(self.run.args.varve, *args, "--config", self.run.config_file, kill_after=kill_after)
         return call | {"ns": self.ns, "node": "any"}, result
 
     def turn(self):
@@ -103,7 +103,8 @@ class Locksmith(Client):
         return client
 
     def new_key(self):
-        grants = [{"namespace": "keep", "right": "READ"}, {"namespace": "short", "right": "WRITE"}]
+        self.lab = f"lab{next(self.run.serial)}"
+        grants = [{"namespace": "keep", "right": "READ"}, {"namespace": self.lab, "right": "READ"}, {"namespace": "short", "right": "WRITE"}]
         return self.until_answered("CreateKey", name=f"key{next(self.run.serial)}", grants=grants, nonce=base64.b64encode(self.rng.randbytes(16)).decode())[1]
 
     def turn(self):
@@ -122,7 +123,19 @@ class Locksmith(Client):
             self.expect(promise, f"a write with {what} is denied", self.write(held, "keep", promise), "denied")
             method, ns, request = self.rng.choice([("Status", None, {}), ("ListKeys", None, {}), ("DeleteSnapshot", "short", {"name": "cited"})])
             self.expect(promise, f"an order with {what} is denied", self.holding(held, ns, Job).rpc(method, **request)[0], "denied")
+        if self.rng.random() < .3:
+            self.hand_on_name(key)
         self.revoke(key)
+
+    def hand_on_name(self, key):
+        """A namespace that the key may read is deleted, and its name is given to another, which has a file."""
+        admin, (first, second) = Client(self.run, self.lab, timeout=20), (self.rng.getrandbits(62) | 1 << 40 for _ in range(2))
+        steps = [("CreateNamespace", {"id": first}), ("DeleteNamespace", {"id": first}), ("CreateNamespace", {"id": second}),
+                 ("Commit", {"changes": [put("theirs", "theirs:0")]})]
+        if all(admin.until_answered(method, **request)[1] is not None for method, request in steps):
+            for _ in range(4):
+                self.expect("P62", "rights end with their namespace", self.holding(key, self.lab, Job).rpc("Stat", path="theirs")[0], "denied", "not_found")
+        admin.until_answered("DeleteNamespace", id=second)
 
     def read(self, key, ns, node=None):
         client = self.holding(key, ns, node=node)

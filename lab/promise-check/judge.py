@@ -34,11 +34,12 @@ class Verdict:
             promises |= {"P11", "P94"}
         if promise in POWER_BREACHES and any(f["t0"] - 5 <= t <= f.get("healed", NEVER) for f in self.power_losses):
             promises.add("P4")
-        for each in promises:
-            self.checked[each] += 1
-            if not holds:
-                fault = self.fault_at(t)
-                self.breaches[each].append({"what": what, "fault": f"{fault.get('kind')} at {fault.get('clock')}", "evidence": evidence})
+        self.checked.update(promises)
+        if not holds:
+            fault = self.fault_at(t)
+            breach = {"what": what, "fault": f"{fault.get('kind')} at {fault.get('clock')}", "evidence": evidence}
+            for each in promises:
+                self.breaches[each].append(breach)
 
 
 def judge(rec, spaces=SPACES):

@@ -76,7 +76,8 @@ def about_a_namespace(rec, ns):
         return
     if ns == "keep":  # which has the S3 door's writes
         yield "P68", {}, acked(lambda w: "if_object" in w), {"if_object": [1, "0" * 16]}
-        yield retold("P68", acked(lambda w: w.get("if_object") and not w["if_object"][0]) or acked(lambda w: "if_object" in w), code="conflict", t0=0, t1=0)
+        promise, parts, write, lie = retold("P68", acked(lambda w: "if_object" in w), code="conflict", t0=0, t1=0)
+        yield promise, parts, write, write and lie | {"if_object": [0, None]}
         for promise in ("P31", "P70"):
             yield retold(promise, last(writes, lambda w: w.get("cut_short") and w["tries"]), code="ok")
         for promise in ("P57", "P58", "P59"):

@@ -6,13 +6,14 @@ import shutil
 import subprocess
 import threading
 import time
+from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from cluster import together, tries
-from doors import Locksmith
+from doors import CommandJob, Locksmith
 from faults import Fault, fault, stop
 from load import Client, Job
-from model import NEVER, SPACES, content
+from model import MIB, NEVER, SPACES, content
 from wire import now
 
 BLOCK = SPACES["grown"]["block_size"]
@@ -142,13 +143,20 @@ class RareFault(Fault):
     @fault
     def old_founder(self):
         """The first node goes back to when it was the only voter: all of it, or only `meta`, and then perhaps behind a cut."""
-        node, part = self.everyone[0], self.rng.choice(["", "meta"])
+        node, part = self.everyone[0], self.rng.choice(["", "", "meta", "meta meta.end"])
         node.stop()
-        node.restore(self.run.founder, part)
+        for name in part.split() or [""]:
+            node.restore(self.run.founder, name)
         self.lost.append(node)
         if cut := part and self.rng.random() < .5:
             self.net.cut([node])
-        return f"{part or 'all'}{', cut off' * bool(cut)}: {self.start_or_refuse(node, lambda: self.pester(node, ['grown'], 6))}"
+        command, alone = node.command, self.rng.random() < .5  # Its --join may never have been told of the others.
+        node.command = [f"127.0.0.1:{node.port}" if alone and flag == "--join" else arg for flag, arg in zip(["", *command], command)]
+        outcome = self.start_or_refuse(node, lambda: self.pester(node, ["grown"], 6))
+        node.command = command
+        if alone and outcome == "started":
+            node.stop()
+        return f"{part or 'all'}{', cut off' * bool(cut)}{', joining only itself' * alone}: {outcome}"
 
     @fault
     def old_folder(self):
@@ -212,6 +220,28 @@ class RareFault(Fault):
         return "an image" if old else "a cut"
 
     # Uploads
+
+    @fault
+    def killed_transfers(self):
+        """A large put is killed half way, and repeated while a node dies. So is a get, which then finds the leftover of another file."""
+        job, size = CommandJob(self.run, "grown"), 48 * MIB
+        writes = [job.plan(mark=f"{self.rng.random()}:{size}", keyed=True, via="P79") for _ in range(2)]
+        with job.folder() as folder:
+            for write in writes:
+                (file := Path(folder, "up")).write_bytes(content(write["ops"][0][2]))
+                put = ["put", file, f"varve://grown/z/{write['id']}", "-m", write["id"], "--key", write["id"]]
+                job.tried(write, *job.varve(*put, kill_after=self.rng.uniform(.3, 2)))
+                (killer := threading.Timer(self.rng.random(), self.leader.stop)).start()
+                any(job.tried(write, *job.varve(*put))["code"] == "ok" for _ in tries(30))
+                killer.join()
+            if any(write["tries"][-1]["code"] != "ok" for write in writes):
+                return "a put failed"
+            for write, kill_after in zip([*writes, writes[1]], [self.rng.uniform(.1, .8), self.rng.uniform(.1, .8), None]):
+                call, _ = job.varve("get", f"varve://grown/z/{write['id']}", file := Path(folder, "down"), kill_after=kill_after)
+                got = file.exists() and [w["id"] for w in writes if file.read_bytes() == content(w["ops"][0][2])]
+                allowed = [[write["id"]]] if call["code"] == "ok" else [False, *([w["id"]] for w in writes)]
+                self.run.observe("P79", "a download leaves a whole file or none", got, allowed, call)
+        return f"puts {[[t['code'] for t in write['tries']] for write in writes]}"
 
     @fault
     def slow_upload(self):

@@ -71,10 +71,13 @@ def call(config, url, verb, body=None, headers=None, timeout=90, with_key=True):
     return made, reply
 
 
-def command(varve, *args):
+def command(varve, *args, kill_after=None):
     """Runs the command line. Returns the call as the record keeps it, and the result if it succeeded."""
     made = {"t0": now()}
-    done = subprocess.run([varve, *args, "--json"], capture_output=True, text=True, timeout=300)
+    try:
+        done = subprocess.run([varve, *args, "--json"], capture_output=True, text=True, timeout=kill_after or 300)
+    except subprocess.TimeoutExpired:
+        return made | {"t1": now(), "code": "lost"}, None
     made.update(t1=now(), code="garbled", exit=done.returncode)
     try:
         result = json.loads(done.stdout)
