@@ -22,6 +22,7 @@ from lies import self_test
 from run import Run
 
 WORK = ["collected_bytes", "recoded_bytes", "repaired_shards"]  # what must have run beneath the load
+DOORS = {"the command line": "P32", "S3": "P67", "Python": "P77"}
 
 
 def play(args):
@@ -52,6 +53,7 @@ def report(folder, args):
     never_failed = verdict.kinds - {(promise, breach["what"]) for promise, found in verdict.breaches.items() for breach in found}
     lies = [] if rec["harness"] or args.no_self_test else list(self_test(rec, never_failed, set(verdict.breaches)))
     doubts = rec["harness"] + [f"no {name}" for name in WORK if not rec["totals"].get(name)]
+    doubts += [f"no call by {door} was answered" for door, promise in DOORS.items() if not verdict.checked[promise]]
     doubts += [f"{f['kind']} at {f['clock']} cut no packet" for f in rec["faults"] if f["kind"].startswith(("cut", "flap")) and not f.get("cut_packets")]
     doubts += [f"the machine stood still for {end - begin:.0f} s" for begin, end in rec.get("stalls", [])]
     doubts += [f"a lie passed: {promise}, {what}" for promise, what, caught in lies if caught is False]

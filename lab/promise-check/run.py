@@ -57,7 +57,7 @@ class Run:
         flags = f"--recode-after 3s --scrub-every 12s --compare-every 15s --max-log-bytes {MAX_LOG}"
         flags += " --trash-for 1ms" * (self.args.seed % 2)  # no trash to hide an early erase
         self.config, self.nodes, self.twin = cluster.describe(self.args.varve, self.folder, 12, f"{flags} {self.args.serve}".split(), self.rec["ends"])
-        self.config_file.write_text(json.dumps(self.config))
+        self.config_file.write_text(json.dumps({key: self.config[key] for key in ("endpoints", "access_key", "secret_key", "ca_file")}))
         self.everyone = list(self.nodes.values())
         self.net, self.admin = cluster.Network(self.everyone, self.twin), Client(self, timeout=20)
         self.rec["zones"] = {node.name: node.zone for node in self.everyone}
