@@ -116,7 +116,8 @@ def about_a_namespace(rec, ns):
     yield misread("P16", "get", {"got": [1, "0" * 16]})
     yield "P17", {}, (w := acked(lambda w: w.get("conds"))), w and {"conds": {path: v + 1 for path, v in w["conds"].items()}}
     yield retold("P18", acked(lambda w: w.get("keyed") and len(w["tries"]) > 1), replayed=False)
-    yield retold("P18", acked(lambda w: w.get("keyed") and w.get("conds")), code="conflict", head=head)
+    promise, parts, write, lie = retold("P18", acked(lambda w: w.get("keyed")), code="conflict", head=head)
+    yield promise, parts, write, write and lie | {"conds": {"d/0": head + 1}}
     yield retold("P19", last(writes, lambda w: w.get("key_of") and w["tries"]), code="ok")
     yield retold("P20", acked(), code="unavailable")
     yield retold("P20", acked(lambda w: w.get("request_id")), code="unknown", settled=True)

@@ -295,7 +295,9 @@ class RareFault(Fault):
             time.sleep(8)  # for the old copies to be erased, if they are to be
             paths = [("", write)] * (write["tries"][-1]["code"] == "ok") + [(name * bool(made), first) for _ in range(cited)]
             reader = Client(self.run, "grown")
-            if any([any(reader.get(ref, "z/" + w["id"])["code"] == "damaged" for _ in tries(2, .5)) for ref, w in paths]):
+            damaged = [w["id"] for ref, w in paths if any(reader.get(ref, "z/" + w["id"])["code"] == "damaged" for _ in tries(2, .5))]
+            self.run.observe("P3", "an upload whose stores lost a block is refused or reads, and harms no other file", damaged, [[]], write)
+            if damaged:
                 reader.upload(reader.plan(mark=token, keyed=True), data, len(data))  # which heals it, so that the run goes on
         self.undo = read
         return f"{how} on {holders}; put {write['tries'][-1]['code']}"
