@@ -107,6 +107,7 @@ func (r *replica) send(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		out.TroubleTicks = r.recentTrouble()
 	}
+	r.tellCommit(out)
 	var f *follower
 	if m.GetType() == raftpb.MsgApp && r.leads() {
 		f = r.follower(ReplicaID(out.To))
@@ -261,6 +262,7 @@ func (r *replica) hear(m *consensuspb.Message) {
 		r.rouse()
 		r.quietTicks = 0
 		r.step(raftMessage(m))
+		r.hearCommit(m)
 	}
 }
 
@@ -278,7 +280,8 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 	}
 	r.wake()
 	r.silentTicks = 0
-	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgApp && !r.takes(m) || kind == raftpb.MsgHeartbeat && !r.checkHeartbeat(m) {
+	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgApp && (r.promotesEarly(m) || !r.takes(m)) ||
+		kind == raftpb.MsgHeartbeat && !r.checkHeartbeat(m) {
 		return
 	}
 	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow {

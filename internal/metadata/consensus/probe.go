@@ -190,7 +190,7 @@ func (r *replica) summarise(witnesses []ReplicaID) summary {
 	}
 	for _, id := range witnesses {
 		a := r.inquiry.answers[id]
-		counts := a.MayLead || len(voters) <= 3 && slices.Contains(voters, id) || a.Stopped && leaders <= len(voters)/2
+		counts := a.MayLead || len(voters) <= 3 && slices.Contains(voters, id) && !neverCounted(id, a) || a.Stopped && leaders <= len(voters)/2
 		if last := (position{a.LastTerm, a.LastIndex}); counts && s.newest.before(last) {
 			s.newest, s.holder = last, id
 		}

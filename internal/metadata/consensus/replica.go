@@ -336,7 +336,7 @@ func (r *replica) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {
 		if m.GetTo() == uint64(r.id) {
 			r.step(m)
-		} else {
+		} else if m.GetTo() != standIn {
 			r.send(m)
 		}
 	}

@@ -1,0 +1,22 @@
+# Bug 40. A group that lost its leader during a change of members never elected another
+
+**How it showed.** A leader died, or only crashed, while it promoted a learner. A majority ran, and the namespace gave no answer ever again.
+
+**Cause.** Raft applies a change of members only once it is known to be committed. The newcomer had the longest log and took itself for a learner, so it did not campaign.
+The others took it for a voter: they needed its vote, which it refused, or had its log as their floor.
+
+Two more ways to the same state turned up. The map lists a learner as a voter before its promotion is in any log, so its log could be a floor then too.
+And a voter that had applied its own *removal* refused its vote to the others, who did not know that the removal was committed.
+
+**Fix** (`consensus/changing.go`).
+
+- A learner drops an append that holds its own promotion, unless the append says that the promotion is committed. The leader commits it with the old voters, and sends it again.
+- A learner's log without that entry has never counted towards a commit, so it sets no floor.
+- A replica that is no voter says which entry it has applied when it refuses its vote. A candidate that has that entry commits it.
+
+To send learners only committed entries would do for the first two, but Raft would then take a busy learner for one that keeps losing its appends.
+
+**Tests.** `TestGroupThatLosesOnlyItsLeaderDuringAPromotionElectsAnother`, `TestLeaderThatCrashesDuringAPromotionLeavesAGroupThatElectsAgain` (both ways) and
+`TestGroupThatLosesOnlyItsLeaderDuringARemovalElectsAnother`. Without the fix each ends with no leader.
+
+**Cost.** A promotion reaches the newcomer one or two round trips later, or a few heartbeats in a quiet group. A refused vote uses two fields of the message that were empty.
