@@ -246,8 +246,10 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, error) {
 	parts := membership.Parts{Identity: identity, Maps: membership.LoadMap(n.FS, n.Dir, identity.ClusterId, n.Log)}
 	parts.Addresses = membership.NewAddresses(parts.Maps)
+	parts.Screen = func(peer transport.Peer, address string) error { return n.witness.Screen(peer, address) }
 	parts.Net = transport.New(transport.Config{
 		ClusterID: identity.ClusterId, Self: cluster.Peer(identity.Node), Address: parts.Addresses.Lookup, Dial: n.Dial, Log: n.Log,
+		Screen: parts.Screen,
 		Broken: func(peer uint32) {
 			if host := n.host.Load(); host != nil {
 				host.Suspect(peer)

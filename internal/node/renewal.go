@@ -36,6 +36,9 @@ const (
 func (n *node) successor(former *membershippb.Identity, address string) (*membershippb.Identity, error) {
 	saved := membership.LoadMap(n.FS, n.Dir, former.ClusterId, n.Log).Map()
 	n.Join = slices.Clone(n.Join)
+	if sponsor := n.rolledBack.Sponsor; sponsor != "" && !slices.Contains(n.Join, sponsor) {
+		n.Join = append(n.Join, sponsor)
+	}
 	for _, member := range saved.Nodes() {
 		if member.Address == address && former.DiskId == "" && !member.Removed && (n.Name == "" || n.Name == member.Name) {
 			former = &membershippb.Identity{ClusterId: saved.ClusterID(), Node: member}

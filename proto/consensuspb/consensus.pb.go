@@ -29,7 +29,11 @@ type Batch struct {
 	Format   uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	Messages []*Message             `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
 	// Asks for an empty batch in return, to learn that a silent peer is back.
-	Ping          bool `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,3,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The number of the sender's start. A later one overtakes it.
+	Start uint64 `protobuf:"fixed64,75,opt,name=start,proto3" json:"start,omitempty"`
+	// Says only that the receiver's batches are dropped, since this start of its node has overtaken it.
+	LaterStart    uint64 `protobuf:"fixed64,76,opt,name=later_start,json=laterStart,proto3" json:"later_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +89,134 @@ func (x *Batch) GetPing() bool {
 	return false
 }
 
+func (x *Batch) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Batch) GetLaterStart() uint64 {
+	if x != nil {
+		return x.LaterStart
+	}
+	return 0
+}
+
+// Start is the latest that is known of an incarnation.
+type Start struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation   uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Number        uint64                 `protobuf:"fixed64,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Start) Reset() {
+	*x = Start{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Start) ProtoMessage() {}
+
+func (x *Start) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Start) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Start) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Start) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Starts is the file in which a host keeps its own start, and those of its peers.
+type Starts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Own           uint64                 `protobuf:"fixed64,1,opt,name=own,proto3" json:"own,omitempty"`
+	Peers         []*Start               `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Starts) Reset() {
+	*x = Starts{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Starts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Starts) ProtoMessage() {}
+
+func (x *Starts) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Starts.ProtoReflect.Descriptor instead.
+func (*Starts) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Starts) GetOwn() uint64 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *Starts) GetPeers() []*Start {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
 // Message is a Raft message of one group, or a nudge.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -108,15 +240,17 @@ type Message struct {
 	// On the response to a heartbeat: the longest that the sender has lately waited for its disk, in ticks.
 	TroubleTicks uint64 `protobuf:"varint,15,opt,name=trouble_ticks,json=troubleTicks,proto3" json:"trouble_ticks,omitempty"`
 	// Like a nudge, these two are not for Raft.
-	Probe         *Probe  `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
-	Answer        *Answer `protobuf:"bytes,31,opt,name=answer,proto3" json:"answer,omitempty"`
+	Probe  *Probe  `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
+	Answer *Answer `protobuf:"bytes,31,opt,name=answer,proto3" json:"answer,omitempty"`
+	// Of the group's members: with an answer, a change of members, and an entry that may vouch.
+	Starts        []*Start `protobuf:"bytes,75,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[1]
+	mi := &file_consensuspb_consensus_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +262,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[1]
+	mi := &file_consensuspb_consensus_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +275,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{1}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Message) GetGroup() uint64 {
@@ -263,6 +397,13 @@ func (x *Message) GetAnswer() *Answer {
 	return nil
 }
 
+func (x *Message) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
 // Probe is how a replica in recovery asks another what it may have forgotten.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -276,7 +417,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_consensuspb_consensus_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +429,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_consensuspb_consensus_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +442,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -349,7 +490,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +502,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +515,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Answer) GetNonce() uint64 {
@@ -459,7 +600,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +612,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +625,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Members) GetIndex() uint64 {
@@ -520,7 +661,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +673,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +686,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -585,7 +726,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +738,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +751,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Applied) GetReplica() uint64 {
@@ -664,7 +805,7 @@ type Paired struct {
 
 func (x *Paired) Reset() {
 	*x = Paired{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +817,7 @@ func (x *Paired) String() string {
 func (*Paired) ProtoMessage() {}
 
 func (x *Paired) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +830,7 @@ func (x *Paired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paired.ProtoReflect.Descriptor instead.
 func (*Paired) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 // Disputed is the row that says that a replica differs from another, and that no majority has settled it.
@@ -701,7 +842,7 @@ type Disputed struct {
 
 func (x *Disputed) Reset() {
 	*x = Disputed{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +854,7 @@ func (x *Disputed) String() string {
 func (*Disputed) ProtoMessage() {}
 
 func (x *Disputed) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +867,7 @@ func (x *Disputed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disputed.ProtoReflect.Descriptor instead.
 func (*Disputed) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 // DigestQuery asks a replica for the digest of its rows at a checkpoint.
@@ -742,7 +883,7 @@ type DigestQuery struct {
 
 func (x *DigestQuery) Reset() {
 	*x = DigestQuery{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +895,7 @@ func (x *DigestQuery) String() string {
 func (*DigestQuery) ProtoMessage() {}
 
 func (x *DigestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +908,7 @@ func (x *DigestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestQuery.ProtoReflect.Descriptor instead.
 func (*DigestQuery) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DigestQuery) GetFormat() uint32 {
@@ -811,7 +952,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +964,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +977,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Digest) GetSum() []byte {
@@ -867,14 +1008,16 @@ type SnapshotHeader struct {
 	Group  uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	From   uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
 	// What the rows reflect. Its replica is the receiver.
-	Applied       *Applied `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied *Applied `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Of the group's members.
+	Starts        []*Start `protobuf:"bytes,75,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1029,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1042,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotHeader) GetFormat() uint32 {
@@ -930,6 +1073,13 @@ func (x *SnapshotHeader) GetApplied() *Applied {
 	return nil
 }
 
+func (x *SnapshotHeader) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
 // SnapshotChunk holds the next rows of a snapshot, in the order of their keys.
 type SnapshotChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -942,7 +1092,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1104,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1117,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunk) GetKeys() [][]byte {
@@ -1005,7 +1155,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1167,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1180,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SegmentHeader) GetNumber() uint64 {
@@ -1078,7 +1228,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1240,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1253,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaState) GetReplica() uint64 {
@@ -1180,11 +1330,21 @@ var File_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1bconsensuspb/consensus.proto\x12\x0fvarve.consensus\"i\n" +
+	"\x1bconsensuspb/consensus.proto\x12\x0fvarve.consensus\"\xa0\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x124\n" +
 	"\bmessages\x18\x02 \x03(\v2\x18.varve.consensus.MessageR\bmessages\x12\x12\n" +
-	"\x04ping\x18\x03 \x01(\bR\x04ping\"\xe7\x03\n" +
+	"\x04ping\x18\x03 \x01(\bR\x04ping\x12\x14\n" +
+	"\x05start\x18K \x01(\x06R\x05start\x12\x1f\n" +
+	"\vlater_start\x18L \x01(\x06R\n" +
+	"laterStart\"U\n" +
+	"\x05Start\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x06R\x06number\"H\n" +
+	"\x06Starts\x12\x10\n" +
+	"\x03own\x18\x01 \x01(\x06R\x03own\x12,\n" +
+	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\x97\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1204,7 +1364,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05nudge\x18\x0e \x01(\bR\x05nudge\x12#\n" +
 	"\rtrouble_ticks\x18\x0f \x01(\x04R\ftroubleTicks\x12,\n" +
 	"\x05probe\x18\x1e \x01(\v2\x16.varve.consensus.ProbeR\x05probe\x12/\n" +
-	"\x06answer\x18\x1f \x01(\v2\x17.varve.consensus.AnswerR\x06answer\"e\n" +
+	"\x06answer\x18\x1f \x01(\v2\x17.varve.consensus.AnswerR\x06answer\x12.\n" +
+	"\x06starts\x18K \x03(\v2\x16.varve.consensus.StartR\x06starts\"e\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +
@@ -1253,12 +1414,13 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06Digest\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
-	"\ahashing\x18\x03 \x01(\bR\ahashing\"\x86\x01\n" +
+	"\ahashing\x18\x03 \x01(\bR\ahashing\"\xb6\x01\n" +
 	"\x0eSnapshotHeader\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x122\n" +
-	"\aapplied\x18\x04 \x01(\v2\x18.varve.consensus.AppliedR\aapplied\"O\n" +
+	"\aapplied\x18\x04 \x01(\v2\x18.varve.consensus.AppliedR\aapplied\x12.\n" +
+	"\x06starts\x18K \x03(\v2\x16.varve.consensus.StartR\x06starts\"O\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x12\n" +
@@ -1293,39 +1455,44 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: varve.consensus.Batch
-	(*Message)(nil),        // 1: varve.consensus.Message
-	(*Probe)(nil),          // 2: varve.consensus.Probe
-	(*Answer)(nil),         // 3: varve.consensus.Answer
-	(*Members)(nil),        // 4: varve.consensus.Members
-	(*Entry)(nil),          // 5: varve.consensus.Entry
-	(*Applied)(nil),        // 6: varve.consensus.Applied
-	(*Paired)(nil),         // 7: varve.consensus.Paired
-	(*Disputed)(nil),       // 8: varve.consensus.Disputed
-	(*DigestQuery)(nil),    // 9: varve.consensus.DigestQuery
-	(*Digest)(nil),         // 10: varve.consensus.Digest
-	(*SnapshotHeader)(nil), // 11: varve.consensus.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 12: varve.consensus.SnapshotChunk
-	(*SegmentHeader)(nil),  // 13: varve.consensus.SegmentHeader
-	(*ReplicaState)(nil),   // 14: varve.consensus.ReplicaState
-	nil,                    // 15: varve.consensus.Answer.PromotionsEntry
+	(*Start)(nil),          // 1: varve.consensus.Start
+	(*Starts)(nil),         // 2: varve.consensus.Starts
+	(*Message)(nil),        // 3: varve.consensus.Message
+	(*Probe)(nil),          // 4: varve.consensus.Probe
+	(*Answer)(nil),         // 5: varve.consensus.Answer
+	(*Members)(nil),        // 6: varve.consensus.Members
+	(*Entry)(nil),          // 7: varve.consensus.Entry
+	(*Applied)(nil),        // 8: varve.consensus.Applied
+	(*Paired)(nil),         // 9: varve.consensus.Paired
+	(*Disputed)(nil),       // 10: varve.consensus.Disputed
+	(*DigestQuery)(nil),    // 11: varve.consensus.DigestQuery
+	(*Digest)(nil),         // 12: varve.consensus.Digest
+	(*SnapshotHeader)(nil), // 13: varve.consensus.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 14: varve.consensus.SnapshotChunk
+	(*SegmentHeader)(nil),  // 15: varve.consensus.SegmentHeader
+	(*ReplicaState)(nil),   // 16: varve.consensus.ReplicaState
+	nil,                    // 17: varve.consensus.Answer.PromotionsEntry
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
-	1,  // 0: varve.consensus.Batch.messages:type_name -> varve.consensus.Message
-	5,  // 1: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
-	2,  // 2: varve.consensus.Message.probe:type_name -> varve.consensus.Probe
-	3,  // 3: varve.consensus.Message.answer:type_name -> varve.consensus.Answer
-	4,  // 4: varve.consensus.Probe.members:type_name -> varve.consensus.Members
-	4,  // 5: varve.consensus.Answer.members:type_name -> varve.consensus.Members
-	15, // 6: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
-	6,  // 7: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 0: varve.consensus.Batch.messages:type_name -> varve.consensus.Message
+	1,  // 1: varve.consensus.Starts.peers:type_name -> varve.consensus.Start
+	7,  // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
+	4,  // 3: varve.consensus.Message.probe:type_name -> varve.consensus.Probe
+	5,  // 4: varve.consensus.Message.answer:type_name -> varve.consensus.Answer
+	1,  // 5: varve.consensus.Message.starts:type_name -> varve.consensus.Start
+	6,  // 6: varve.consensus.Probe.members:type_name -> varve.consensus.Members
+	6,  // 7: varve.consensus.Answer.members:type_name -> varve.consensus.Members
+	17, // 8: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
+	8,  // 9: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
+	1,  // 10: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -1339,7 +1506,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

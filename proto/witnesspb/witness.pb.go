@@ -329,7 +329,9 @@ func (x *Visit) GetChecked() *Mark {
 type Memory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the watcher now has of the sender, if anything.
-	Mark          *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	// That of the watcher's map.
+	Epoch         uint64 `protobuf:"varint,75,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,13 @@ func (x *Memory) GetMark() *Mark {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *Memory) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Waits answers the question what a node is waiting for.
@@ -491,9 +500,10 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"_\n" +
 	"\x05Visit\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12-\n" +
-	"\achecked\x18\x02 \x01(\v2\x13.varve.witness.MarkR\achecked\"1\n" +
+	"\achecked\x18\x02 \x01(\v2\x13.varve.witness.MarkR\achecked\"G\n" +
 	"\x06Memory\x12'\n" +
-	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\"2\n" +
+	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x14\n" +
+	"\x05epoch\x18K \x01(\x04R\x05epoch\"2\n" +
 	"\x05Waits\x12)\n" +
 	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\"K\n" +
 	"\x04Wait\x12\x14\n" +

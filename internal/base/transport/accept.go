@@ -26,6 +26,9 @@ const (
 func (n *Net) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	from, err := n.checkCaller(r)
 	n.greet(w.Header(), from)
+	if err == nil && n.config.Screen != nil {
+		err = n.config.Screen(from, CallerAddress(r))
+	}
 	if err == nil {
 		err = n.admit(from)
 	}

@@ -99,6 +99,8 @@ type handler = func(from Peer, request []byte, reply Reply)
 type Config struct {
 	ClusterID string
 	Self      Peer
+	// Screen, if set, may refuse a peer's link or stream. It is told where the peer says that it listens, and must not block.
+	Screen func(peer Peer, address string) error
 	// Address is asked at each dial.
 	Address func(node uint32) (address string, ok bool)
 	// Dial opens a connection, and gives up when ctx ends. Nil means TCP.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -16,7 +17,12 @@ type Addresses struct {
 
 	mu    sync.Mutex
 	moves map[uint32]move
+	// strangers have called while the map did not know them. An image from before they joined has no other way to reach them.
+	strangers map[uint32]string
 }
+
+// maxStrangers is the most nodes that a cluster can have.
+const maxStrangers = 4096
 
 // move holds for as long as the map shows the very record that it corrects. The address alone would not do: a node
 // can leave and return between two looks at the map. One that is still away says so again in its next round.
@@ -26,11 +32,11 @@ type move struct {
 }
 
 // NewAddresses returns the addresses of the nodes in a cache.
-func NewAddresses(maps *cluster.Cache) *Addresses {
-	return &Addresses{maps: maps, moves: map[uint32]move{}}
+func NewAddresses(cache *cluster.Cache) *Addresses {
+	return &Addresses{maps: cache, moves: map[uint32]move{}, strangers: map[uint32]string{}}
 }
 
-// Lookup reports false for a node that the map does not know.
+// Lookup reports false for a node that the map does not know, and that has not called.
 func (a *Addresses) Lookup(id uint32) (address string, ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -38,7 +44,22 @@ func (a *Addresses) Lookup(id uint32) (address string, ok bool) {
 		return moved.Address, true
 	}
 	node := a.maps.Map().Node(id)
+	if stranger := a.strangers[id]; node == nil && stranger != "" {
+		return stranger, true
+	}
 	return node.GetAddress(), node != nil
+}
+
+// NoteStranger records where a member listens that the map does not know.
+func (a *Addresses) NoteStranger(id uint32, address string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if m := a.maps.Map(); len(a.strangers) == maxStrangers {
+		maps.DeleteFunc(a.strangers, func(id uint32, _ string) bool { return m.Node(id) != nil })
+	}
+	if len(a.strangers) < maxStrangers || a.strangers[id] != "" {
+		a.strangers[id] = address
+	}
 }
 
 func (a *Addresses) movedTo(id uint32) *membershippb.Whereabouts {

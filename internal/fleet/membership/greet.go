@@ -44,8 +44,12 @@ func (m *Member) standing(greeting *membershippb.Greeting) *membershippb.Standin
 			standing.NodesUp++
 		}
 	}
-	if greeting.ClusterId == m.Identity.ClusterId {
-		m.Addresses.note(greeting.Caller, false)
+	if greeting.ClusterId != m.Identity.ClusterId {
+		return standing
+	}
+	caller := greeting.Caller
+	m.Addresses.note(caller, false)
+	if caller == nil || m.Screen(transport.Peer{Node: caller.Node, Incarnation: caller.Incarnation}, caller.Address) == nil {
 		standing.Delta = current.Since(greeting.Epoch)
 		standing.Moved = append([]*membershippb.Whereabouts{m.whereabouts()}, m.Addresses.moved()...)
 	}

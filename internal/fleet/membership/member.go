@@ -66,6 +66,8 @@ type Parts struct {
 	Maps      *cluster.Cache
 	Addresses *Addresses
 	Meta      *meta.Client
+	// Screen is that of the Net. A caller that it refuses is given no map.
+	Screen func(peer transport.Peer, address string) error
 	// Host is nil without the meta role, and FreeBytes and StoreDead without the store role.
 	Host      *consensus.Host
 	FreeBytes func() uint64

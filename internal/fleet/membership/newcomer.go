@@ -26,7 +26,11 @@ const firstRetry = 20 * time.Millisecond
 func NewIdentity() *membershippb.Identity { return &membershippb.Identity{DiskId: randomID()} }
 
 // RolledBack says that a directory must not go on as the incarnation that it was, and can become the next (rule 8).
-type RolledBack struct{ Reason string }
+type RolledBack struct {
+	Reason string
+	// Sponsor is the address of the member that said so, or "". An old map may know of none.
+	Sponsor string
+}
 
 func (u RolledBack) Error() string { return u.Reason }
 
@@ -200,7 +204,7 @@ func (n *Newcomer) accept(admission *membershippb.Admission) error {
 	self := transport.Peer{Node: admission.Disk.GetNode(), Incarnation: admission.Disk.GetIncarnation()}
 	node := cluster.NewMap(admission.Map).Current(self)
 	if node == nil {
-		return RolledBack{"this disk joined once, and has since been replaced"}
+		return RolledBack{Reason: "this disk joined once, and has since been replaced"}
 	}
 	if err := SaveRecord(n.config.FS, n.config.Dir, mapFile, admission.Map); err != nil {
 		return err

@@ -98,7 +98,7 @@ func (m *Member) awaitReplacement(ctx context.Context) error {
 				node.Name, m.Dir)
 		} else if node.GetIncarnation() > m.self.Incarnation && node.Address == m.Address {
 			// The other disk cannot be running, since this process has its port.
-			return RolledBack{fmt.Sprintf("node %s has had a newer disk than this one", node.Name)}
+			return RolledBack{Reason: fmt.Sprintf("node %s has had a newer disk than this one", node.Name)}
 		} else if node.GetIncarnation() > m.self.Incarnation {
 			return fmt.Errorf("node %s has been replaced by another disk, at %s, so this one cannot serve; "+
 				"keep %s as it is, since it may hold the only copy of some data. To use this machine, give it another directory and another name",

@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -45,6 +46,26 @@ func (w *Witness) Checked() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.ledger.Behind == "" && (w.cleared || time.Since(w.started) > stragglerTime)
+}
+
+// Current is that of consensus.Directory. The counter lags, so the watchers' maps count too. A node that no watcher has
+// answered, as one that knows of none, gives those that it has forgotten the time to call on it.
+func (w *Witness) Current() (current bool, silent []transport.Peer) {
+	m := w.Maps.Map()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	answered := false
+	for peer, known := range w.watchers {
+		if known.current && !w.vacated[peer] && (!known.answered && !w.cleared || known.epoch > m.Epoch()) {
+			silent = append(silent, peer)
+		}
+		answered = answered || known.current && known.answered
+	}
+	slices.SortFunc(silent, func(a, b transport.Peer) int { return cmp.Compare(a.Node, b.Node) })
+	if w.ledger.Behind != "" || !answered && time.Since(w.started) <= stragglerTime {
+		return w.Newborn, nil
+	}
+	return len(silent) == 0, silent
 }
 
 // replaced reports whether an incarnation has a successor, or has been removed.

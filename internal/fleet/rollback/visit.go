@@ -20,12 +20,16 @@ const visitTimeout = 3 * time.Second
 type watcher struct {
 	// current says that it is a watcher by the newest map.
 	current bool
+	// called says that it has called since the last visit, though the map has it down, or not at all.
+	called bool
 	// calling is set while a visit is under way, and failedAt when the last one brought no news.
 	calling  bool
 	failedAt time.Time
 	answered bool
 	// kept is the mark that it last showed.
 	kept *pb.Mark
+	// epoch is that of its map when it first answered.
+	epoch uint64
 }
 
 // chooseWatchers goes by this map. Earlier ones stay until they have answered, since a late answer counts too.
@@ -68,11 +72,11 @@ func (w *Witness) visitAll() {
 	w.mu.Lock()
 	for peer, known := range w.watchers {
 		news := !known.answered || known.current && w.synced != nil && !sameMark(known.kept, w.synced)
-		needed := known.current || !replaced(m, peer) && !m.Node(peer.Node).GetDown()
+		needed := known.current || known.called || !replaced(m, peer) && !m.Node(peer.Node).GetDown()
 		if known.calling || !news || !needed || time.Since(known.failedAt) < lookEvery/2 {
 			continue
 		}
-		known.calling, visits[peer] = true, &pb.Visit{Checked: known.kept}
+		known.calling, known.called, visits[peer] = true, false, &pb.Visit{Checked: known.kept}
 		if known.current {
 			visits[peer].Mark = w.synced
 		}
@@ -100,11 +104,13 @@ func (w *Witness) hear(peer transport.Peer, visit *pb.Visit, memory *pb.Memory) 
 		known.failedAt = time.Now()
 		return
 	case lacks(w.ledger, memory.Mark):
-		w.cleared = false
+		w.cleared, w.accuser = false, peer.Node
 		w.ledger.Behind = fmt.Sprintf("this disk is older than the node's last: node %d has seen its counter at %d, and the disk has not",
 			peer.Node, memory.Mark.Count)
+	case !known.answered:
+		known.answered, known.kept, known.epoch = true, memory.Mark, memory.Epoch
 	default:
-		known.answered, known.kept = true, memory.Mark
+		known.kept = memory.Mark
 	}
 	w.nudge()
 }
@@ -118,7 +124,7 @@ func (w *Witness) handleVisit(from transport.Peer, request []byte, reply transpo
 		reply(nil, errs.New(errs.Invalid, "unreadable visit: %v", err))
 		return
 	}
-	reply(&pb.Memory{Mark: w.remember(from, visit)}, nil)
+	reply(&pb.Memory{Mark: w.remember(from, visit), Epoch: w.Maps.Map().Epoch()}, nil)
 }
 
 // remember returns the mark that is kept from now on.
@@ -134,6 +140,46 @@ func (w *Witness) remember(from transport.Peer, visit *pb.Visit) *pb.Mark {
 		entry.Mark, w.dirty = visit.Mark, true
 	}
 	return entry.GetMark()
+}
+
+// Screen hears of each member that calls. One that the map does not know, or has down, may be a watcher that this disk
+// has forgotten, so it is visited.
+//
+// If nobody could call in time, an image of the root's only voter has led beside the real root, and its map has gone
+// another way. So a lone leader refuses those members until they have answered, and those that it never admitted for good.
+func (w *Witness) Screen(peer transport.Peer, address string) error {
+	node := w.Maps.Map().Node(peer.Node)
+	if node == nil {
+		w.Addresses.NoteStranger(peer.Node, address)
+	}
+	if w.Newborn || node != nil && !node.Down {
+		return nil
+	}
+	alone := w.leadsRootAlone()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	known := w.watchers[peer]
+	if known == nil && (alone || node == nil) && len(w.watchers) < maxWatched {
+		known = &watcher{}
+		w.watchers[peer] = known
+	}
+	if known != nil && !known.answered {
+		known.called = true
+		w.nudge()
+	}
+	if alone && (node == nil || known == nil || !known.answered) {
+		return errs.New(errs.Unavailable, "this node is the root's only voter, and has yet to learn from node %d whether its disk is old", peer.Node)
+	}
+	return nil
+}
+
+func (w *Witness) leadsRootAlone() bool {
+	host := w.hostIfAny()
+	if host == nil {
+		return false
+	}
+	status, hosted := host.Status(cluster.RootGroup)
+	return hosted && status.Leader == status.Self && len(status.Voters) == 1
 }
 
 // AwaitFirstLook returns once the watchers have found nothing against the disk, or have had their time.

@@ -76,6 +76,8 @@ type Witness struct {
 	graphEpoch uint64
 	// cleared says that enough watchers have been asked, and that none has found the disk behind.
 	cleared bool
+	// accuser is the node that has found it behind.
+	accuser uint32
 	// freshEpoch is set once this run has reached the root. No replica that was listed later can have been forgotten.
 	freshEpoch uint64
 	// vacated are voters of the root at whose addresses other disks ask for their names.
@@ -127,9 +129,10 @@ func (w *Witness) keepLedger(ctx context.Context) error {
 	var savedAt time.Time
 	var counted uint64
 	for ticker := time.Tick(lookEvery); ; {
-		if behind := w.conclude(); behind != "" {
+		if behind, accuser := w.conclude(); behind != "" {
 			_ = w.save(false) // If it fails, the next start hears the same from the same watcher.
-			return membership.RolledBack{Reason: behind}
+			sponsor, _ := w.Addresses.Lookup(accuser)
+			return membership.RolledBack{Reason: behind, Sponsor: sponsor}
 		}
 		syncs := w.Syncs.count.Load()
 		w.mu.Lock()
@@ -152,15 +155,15 @@ func (w *Witness) keepLedger(ctx context.Context) error {
 	}
 }
 
-// conclude returns why the disk is behind, or "".
-func (w *Witness) conclude() string {
+// conclude returns why the disk is behind, or "", and who says so.
+func (w *Witness) conclude() (behind string, accuser uint32) {
 	m := w.Maps.Map()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.chooseWatchers(m); !w.cleared && w.ledger.Behind == "" && w.heardEnough(m) {
 		w.cleared, w.urgent = true, true
 	}
-	return w.ledger.Behind
+	return w.ledger.Behind, w.accuser
 }
 
 func (w *Witness) nudge() {

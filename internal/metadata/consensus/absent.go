@@ -37,7 +37,7 @@ func (h *Host) answerFor(m *consensuspb.Message) *consensuspb.Answer {
 func (l *loop) answerForAbsent(m *consensuspb.Message) {
 	if h := l.host; h.stopped() == nil {
 		if a := h.answerFor(m); a != nil {
-			l.answer(m.Group, ReplicaID(m.To), ReplicaID(m.From), a)
+			l.enqueue(&consensuspb.Message{Group: m.Group, From: m.To, To: m.From, Answer: a}, nil)
 		}
 	}
 }
@@ -50,7 +50,7 @@ func (h *Host) answerAfterFailure(from transport.Peer, batch *consensuspb.Batch)
 	default:
 		return
 	}
-	answers := &consensuspb.Batch{Format: wireFormat}
+	answers := h.newBatch(nil)
 	for _, m := range batch.Messages {
 		if m.Probe == nil || ReplicaID(m.From).Peer() != from || h.integrity.failure.Load() == nil {
 			continue

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,11 +18,13 @@ import (
 const (
 	logFolder    = "log"
 	tablesFolder = "tables"
-	// The end of the log at the last start or clean stop is kept in a file beside Dir, as
-	// format 1 | segment 8 | bytes 8 | CRC 4. Without it, a log that has lost its last frames looks like one that never had them.
+	// The synced end of the log is kept in a file beside Dir, as format 1 | segment 8 | bytes 8 | CRC 4. Without it, a log
+	// that has lost its last frames, or has gone back to an image while the node's counter has not, looks like one that never had more.
 	endSuffix = ".end"
 	endFormat = 1
 	endBytes  = 21
+	// noteEvery is how often that is written while the log grows, which is as often as the counter rises.
+	noteEvery = time.Second
 )
 
 // openDisk creates the tables, then the log, and then a row that says that both exist.
@@ -146,6 +149,23 @@ func (h *Host) writeEnd() error {
 		return err
 	}
 	return syncDir(c.FS, c.FS.PathDir(c.Dir))
+}
+
+// noteLoop keeps the files beside Dir current. Nothing waits for it, and what fails is tried again.
+func (h *Host) noteLoop() {
+	ticker := time.NewTicker(noteEvery)
+	defer ticker.Stop()
+	for noted := h.log.Synced(); ; h.saveStarts() {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-h.starts.changed:
+		case <-ticker.C:
+			if end := h.log.Synced(); end != noted && h.writeEnd() == nil {
+				noted = end
+			}
+		}
+	}
 }
 
 func (h *Host) closeDisk() error {

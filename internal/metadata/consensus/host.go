@@ -51,6 +51,7 @@ type Host struct {
 	stretch   stretch
 	opened    atomic.Bool // the replicas on the disk have been started
 	integrity integrity
+	starts    starts
 
 	appended         atomic.Int64 // appends that have ended since the last tick
 	uncommittedBytes atomic.Int64 // of all replicas
@@ -59,6 +60,7 @@ type Host struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	loopDone chan struct{}
+	noting   sync.WaitGroup
 	closing  sync.Once
 
 	retiring atomic.Bool
@@ -98,6 +100,8 @@ func open(config Config, blank bool) (*Host, error) {
 		h.cancel(err)
 		return nil, errors.Join(err, h.closeDisk())
 	}
+	h.loadStarts()
+	h.noting.Go(h.noteLoop)
 	go h.loop.run()
 	// There are at least two appliers, so that one slow batch does not hold up every other group.
 	for range min(max(runtime.GOMAXPROCS(0), 2), 8) {
@@ -121,6 +125,8 @@ func (h *Host) Close() (err error) {
 		sound := h.ctx.Err() == nil
 		h.cancel(errs.New(errs.Unavailable, "this node is shutting down"))
 		<-h.loopDone
+		h.noting.Wait()
+		h.saveStarts()
 		if sound && !h.db.Full() {
 			h.flushForNextStart()
 		}

@@ -29,7 +29,7 @@ func (h *Host) Hung() bool {
 		}
 	}
 	for peer, messages := range nudges {
-		h.config.Net.Send(peer, transport.Control, kindBatch, &consensuspb.Batch{Format: wireFormat, Messages: messages})
+		h.config.Net.Send(peer, transport.Control, kindBatch, h.newBatch(messages))
 	}
 	return errors.Is(h.Soundness().Failure, errHung)
 }

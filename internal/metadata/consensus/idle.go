@@ -113,6 +113,7 @@ func (r *replica) isMajority(test func(ReplicaID) bool) bool {
 // begin is a replica's first step on the loop. Its nudge tells an idle leader that it is back, and a
 // founder that campaigns that there is one more to ask.
 func (r *replica) begin() {
+	r.recoverIfOvertaken()
 	r.wake()
 	r.nudge()
 	if r.inRecovery() {

@@ -73,7 +73,9 @@ func (l *loop) tickPeers() {
 		}
 		if len(p.awaitedBy) > 0 && l.ticks%electionTicks == 0 {
 			p.forgetMoot()
-			net.Send(p.to, transport.Control, kindBatch, &consensuspb.Batch{Format: wireFormat, Ping: true})
+			ping := l.host.newBatch(nil)
+			ping.Ping = true
+			net.Send(p.to, transport.Control, kindBatch, ping)
 		}
 	}
 	l.suspect(suspects)
@@ -89,6 +91,9 @@ func (p *peer) forgetMoot() {
 }
 
 func (r *replica) send(m *raftpb.Message) {
+	if r.overtaken() {
+		return
+	}
 	out := &consensuspb.Message{
 		Group: r.group, From: uint64(r.id), To: m.GetTo(), Type: int32(m.GetType()),
 		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
@@ -106,6 +111,9 @@ func (r *replica) send(m *raftpb.Message) {
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		out.TroubleTicks = r.recentTrouble()
+	}
+	if r.tellsStarts(m) {
+		out.Starts = r.host.startsOf(r.seen)
 	}
 	r.tellCommit(out)
 	var f *follower
@@ -175,7 +183,7 @@ func (l *loop) post(p *peer, lane transport.Lane, box *outbox) {
 	if len(box.messages) == 0 {
 		return
 	}
-	l.host.config.Net.Send(p.to, lane, kindBatch, &consensuspb.Batch{Format: wireFormat, Messages: box.messages})
+	l.host.config.Net.Send(p.to, lane, kindBatch, l.host.newBatch(box.messages))
 	l.host.sent.Add(uint64(len(box.messages)))
 	clear(box.messages)
 	box.messages, box.bytes = box.messages[:0], 0
@@ -203,9 +211,12 @@ func (h *Host) receive(from transport.Peer, request []byte, reply transport.Repl
 }
 
 func (l *loop) hear(from transport.Peer, batch *consensuspb.Batch) {
+	if !l.admits(from, batch) {
+		return
+	}
 	h, p := l.host, l.peer(from)
 	if batch.Ping && h.stopped() == nil {
-		h.config.Net.Send(from, transport.Control, kindBatch, &consensuspb.Batch{Format: wireFormat})
+		h.config.Net.Send(from, transport.Control, kindBatch, h.newBatch(nil))
 	}
 	for r := range p.awaitedBy {
 		r.do(func() { r.recall(from) })
@@ -231,7 +242,8 @@ func (r *replica) recall(from transport.Peer) {
 }
 
 func (r *replica) hear(m *consensuspb.Message) {
-	if r.screen(m) {
+	r.host.learnStarts(m.Starts)
+	if r.recoverIfOvertaken(); r.screen(m) {
 		return
 	}
 	kind, from := raftpb.MessageType(m.Type), ReplicaID(m.From)

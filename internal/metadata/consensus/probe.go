@@ -31,6 +31,7 @@ type inquiry struct {
 	noLog   map[ReplicaID]bool      // have answered that their logs are lost
 	givenUp map[transport.Peer]bool // by an operator
 	leader  ReplicaID               // the last that acted as one
+	doubted bool                    // it is a lone voter that waits for its directory
 
 	askAt, pauseTicks uint64
 }
@@ -89,6 +90,8 @@ func (r *replica) tickStanding() {
 		r.sleep() // It is empty, and has nobody to ask until it is spoken to.
 	case q.due(now):
 		r.askAgain()
+	case q.doubted:
+		r.review()
 	}
 }
 
@@ -154,7 +157,10 @@ func (r *replica) review() {
 			missing = append(missing, id)
 		}
 	}
-	if len(missing) > 0 || r.members().Index == 0 {
+	if q.doubted = false; len(missing) == 0 && r.inRecovery() {
+		missing, q.doubted = r.doubters()
+	}
+	if len(missing) > 0 || q.doubted || r.members().Index == 0 {
 		if r.inRecovery() {
 			r.publishStanding(missing)
 		}
@@ -176,6 +182,25 @@ func (r *replica) review() {
 	} else if r.floor = second.newest; r.belowFloor() && r.silentTicks >= electionTicks {
 		r.publishStanding([]ReplicaID{second.holder})
 	}
+}
+
+// doubters reports whether a lone voter must wait for other nodes than its group's, and for which. Its image may be from
+// before the group grew, and then no replica that it knows of can say so.
+func (r *replica) doubters() (silent []ReplicaID, doubted bool) {
+	if voters := r.voters(); len(voters) != 1 || voters[0] != r.id {
+		return nil, false
+	}
+	current, peers := r.host.config.Directory.Current()
+	if current {
+		// The directory may have heard of other voters just now.
+		return nil, len(r.voters()) > 1
+	}
+	for _, peer := range peers {
+		if !r.inquiry.givenUp[peer] {
+			silent = append(silent, NewReplicaID(peer, 0))
+		}
+	}
+	return silent, len(silent) > 0 || len(peers) == 0
 }
 
 // summarise passes over the log of a replica that cannot campaign, since nobody could reach a floor that it alone holds.
@@ -202,7 +227,7 @@ func (r *replica) summarise(witnesses []ReplicaID) summary {
 // need not be synced: a leader sends entries, and may have them acknowledged, before its own disk has them.
 func (r *replica) hearProbe(from ReplicaID, probe *consensuspb.Probe) {
 	r.learnMembers(probe.Members)
-	r.host.loop.answer(r.group, r.id, from, &consensuspb.Answer{
+	r.answer(from, &consensuspb.Answer{
 		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last,
 		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(),
 	})
@@ -224,7 +249,7 @@ func (r *replica) vouch(to ReplicaID, nonce uint64) {
 	p := &proposal{replica: r, kind: raftpb.EntryNormal, deadline: time.Now().Add(answerWait)}
 	p.done = func(_ any, err error) {
 		if delete(r.pleas, to); err == nil {
-			r.host.loop.answer(r.group, r.id, to, &consensuspb.Answer{
+			r.answer(to, &consensuspb.Answer{
 				Nonce: nonce, Term: r.term, LastTerm: p.term, LastIndex: p.index, Vouches: true, Members: r.members(),
 			})
 		}
@@ -232,6 +257,6 @@ func (r *replica) vouch(to ReplicaID, nonce uint64) {
 	p.arrive()
 }
 
-func (l *loop) answer(group uint64, from, to ReplicaID, a *consensuspb.Answer) {
-	l.enqueue(&consensuspb.Message{Group: group, From: uint64(from), To: uint64(to), Answer: a}, nil)
+func (r *replica) answer(to ReplicaID, a *consensuspb.Answer) {
+	r.host.loop.enqueue(&consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Answer: a, Starts: r.host.startsOf(r.seen)}, nil)
 }

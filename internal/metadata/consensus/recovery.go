@@ -35,6 +35,9 @@ type Directory interface {
 	LostDisk(group uint64, id ReplicaID) bool
 	// Checked reports whether other nodes have had their time to show that this very disk is old.
 	Checked() bool
+	// Current reports whether other nodes have found nothing against this disk, and Voters is as new as their word.
+	// If not, it names those that have yet to speak, if there are any.
+	Current() (current bool, silent []transport.Peer)
 }
 
 // noDirectory is that of a host whose owner knows nothing.
@@ -45,6 +48,7 @@ func (noDirectory) Voters(uint64) []ReplicaID         { return nil }
 func (noDirectory) Left(uint64, ReplicaID) bool       { return false }
 func (noDirectory) LostDisk(uint64, ReplicaID) bool   { return false }
 func (noDirectory) Checked() bool                     { return true }
+func (noDirectory) Current() (bool, []transport.Peer) { return true, nil }
 
 // GiveUp takes an operator's word that a peer is gone and has stopped, for a group that may be waiting for it.
 // The word serves that one wait, and is void as soon as the peer is heard from.
@@ -68,6 +72,7 @@ type standing struct {
 	unsettled atomic.Bool // it is barred or below its floor
 	damaged   atomic.Bool // it has been condemned, or cannot be started from what the disk holds
 
+	start   uint64   // the host's, for which the rest holds
 	inquiry *inquiry // from the start of recovery until the floor is reached
 	served  bool     // it has been through recovery
 	floor   position
@@ -83,9 +88,10 @@ func (p position) before(q position) bool {
 
 // takeStanding comes before the replica is known to any other goroutine. old is its halted forerunner, or nil.
 func (r *replica) takeStanding(old *replica) {
+	r.start = r.host.starts.own.Load()
 	switch opened, config := r.host.opened.Load(), &r.host.config; {
 	case old != nil && old.id == r.id:
-		r.inquiry, r.served, r.floor, r.roster.told = old.inquiry, old.served, old.floor, old.roster.told
+		r.start, r.inquiry, r.served, r.floor, r.roster.told = old.start, old.inquiry, old.served, old.floor, old.roster.told
 	case opened && config.Directory.MayHaveHad(r.group, r.id), !opened && config.Recovering:
 		r.inquiry = newInquiry()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -316,7 +317,7 @@ func (r *replica) notLeader() error {
 // so a leader's entries travel while it syncs.
 func (r *replica) persist(m *raftpb.Message, responses []*raftpb.Message) {
 	a := raftlog.Append{Group: r.group, Entries: m.GetEntries(), Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
-	ballot := r.beginBallot(a)
+	ballot, start := r.beginBallot(a), r.start
 	r.host.loop.appends.begin(r.host.loop.ticks)
 	// A commit index alone is waited for by no one, and goes with the next write.
 	r.host.loop.syncing = r.host.loop.syncing || ballot || len(a.Entries)+len(responses) > 0
@@ -327,9 +328,17 @@ func (r *replica) persist(m *raftpb.Message, responses []*raftpb.Message) {
 		}
 		// An error means that the host has failed or is closing, which stops the replica.
 		if err == nil && len(responses) > 0 {
-			r.host.inbox.add(func() { r.do(func() { r.deliver(responses) }) })
+			r.host.inbox.add(func() { r.do(func() { r.deliverFrom(start, responses) }) })
 		}
 	})
+}
+
+// deliverFrom keeps back the promises of a start that has been overtaken since.
+func (r *replica) deliverFrom(start uint64, responses []*raftpb.Message) {
+	if start != r.start {
+		responses = slices.DeleteFunc(responses, func(m *raftpb.Message) bool { return m.GetTo() != uint64(r.id) })
+	}
+	r.deliver(responses)
 }
 
 func (r *replica) deliver(responses []*raftpb.Message) {

@@ -140,14 +140,19 @@ func (r *replica) departedMatters(members *consensuspb.Members) bool {
 	})
 }
 
+func (r *replica) left(id ReplicaID) bool {
+	return id != r.id && r.host.config.Directory.Left(r.group, id)
+}
+
+func (r *replica) voters() []ReplicaID { return slices.DeleteFunc(r.possibleVoters(), r.left) }
+
 // witnesses are those who must answer. A lone voter asks its learners, since it may have promoted them
 // with nobody else to remember it.
 //
 // Those that are known to have lost their disks are left out, if they are a minority. Whatever only they and this
 // replica had is still here, unless this disk is old too, and then a majority of disks has been lost.
 func (r *replica) witnesses() []ReplicaID {
-	left := func(id ReplicaID) bool { return id != r.id && r.host.config.Directory.Left(r.group, id) }
-	voters := slices.DeleteFunc(r.possibleVoters(), left)
+	voters := r.voters()
 	ids := slices.Clone(voters)
 	if len(ids) == 1 && ids[0] == r.id {
 		ids = replicaIDs(r.seen.Learners)
@@ -158,7 +163,9 @@ func (r *replica) witnesses() []ReplicaID {
 		}
 	}
 	keptDisks := len(slices.DeleteFunc(slices.Clone(voters), r.lostDisk))
-	return slices.DeleteFunc(ids, func(id ReplicaID) bool { return id == r.id || left(id) || 2*keptDisks > len(voters) && r.lostDisk(id) })
+	return slices.DeleteFunc(ids, func(id ReplicaID) bool {
+		return id == r.id || r.left(id) || 2*keptDisks > len(voters) && r.lostDisk(id)
+	})
 }
 
 func (r *replica) lostDisk(id ReplicaID) bool {

@@ -27,6 +27,7 @@ func (h *Host) receiveSnapshot(_ context.Context, from transport.Peer, encoded [
 	if header.Applied.Index > math.MaxInt64 {
 		return errs.New(errs.Invalid, "the snapshot claims to be at entry %d", header.Applied.Index)
 	}
+	h.learnStarts(header.Starts)
 	if r, err := h.behind(header); r == nil {
 		return err
 	}

@@ -160,7 +160,7 @@ func (r *replica) streamSnapshot(ctx context.Context, to ReplicaID) (uint64, err
 	body.smallBytes, body.large = r.host.config.MaxLogBytes, sync.OnceFunc(func() { r.host.inbox.post(func() { r.snapshotIsLarge(to) }) })
 	defer body.cursor.Close()
 	defer body.stall.Stop()
-	header := &consensuspb.SnapshotHeader{Format: wireFormat, Group: r.group, From: uint64(r.id), Applied: applied}
+	header := &consensuspb.SnapshotHeader{Format: wireFormat, Group: r.group, From: uint64(r.id), Applied: applied, Starts: r.host.startsOf(applied)}
 	response, err := r.host.config.Net.Stream(ctx, to.Peer(), kindSnapshot, header, body)
 	if err != nil {
 		return 0, err

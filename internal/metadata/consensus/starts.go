@@ -1,0 +1,225 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// Recovery takes the process that ran before it for dead. That one may only be paused, while this one runs from a copy
+// of its disk, and two processes with one vote make two majorities. So each start has a number, every batch carries its
+// sender's, and a host drops those of a start that a later one has overtaken. Whoever helps to end a recovery has heard
+// its number, from the replica itself or with the entry that vouches for it. Newcomers and replicas in recovery are told too.
+//
+// A host that hears of a later start than its own takes a number beyond that, and begins recovery anew. So an old image
+// needs to know nothing, and a node goes on after a copy of it has run for a while.
+
+const (
+	// The starts are kept in a file beside Dir, as Starts | CRC 4.
+	startsSuffix = ".starts"
+	// firstStart is that of a host that has never recovered. A build that numbers no starts sends 0.
+	firstStart = 1
+	// maxStarts is far more than the incarnations that a node shares groups with.
+	maxStarts      = 1 << 16
+	maxStartsBytes = 32 * maxStarts
+)
+
+type starts struct {
+	own atomic.Uint64 // only the loop changes it
+
+	mu      sync.Mutex
+	latest  map[transport.Peer]uint64
+	unsaved atomic.Bool
+	changed chan struct{}
+}
+
+// startAfter has a random half, since two copies of a disk count on from the same number.
+func startAfter(start uint64) uint64 { return (start>>32+1)<<32 | uint64(rand.Uint32()) }
+
+func (s *starts) of(peer transport.Peer) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.latest[peer]
+}
+
+// note returns the latest start that is known of the peer, be it this one.
+func (s *starts) note(peer transport.Peer, start uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := s.latest[peer]
+	if start <= max(known, firstStart) || start > math.MaxInt64 || known == 0 && len(s.latest) >= maxStarts {
+		return known
+	}
+	s.latest[peer] = start
+	s.change()
+	return start
+}
+
+func (s *starts) change() {
+	s.unsaved.Store(true)
+	signal(s.changed)
+}
+
+// newBatch may be called from any goroutine.
+func (h *Host) newBatch(messages []*consensuspb.Message) *consensuspb.Batch {
+	return &consensuspb.Batch{Format: wireFormat, Start: h.starts.own.Load(), Messages: messages}
+}
+
+// admits reports whether a batch is of its sender's latest start, and else tells it so.
+func (l *loop) admits(from transport.Peer, batch *consensuspb.Batch) bool {
+	h := l.host
+	if batch.LaterStart != 0 {
+		l.overtake(batch.LaterStart)
+		return false
+	}
+	latest := h.starts.note(from, batch.Start)
+	if batch.Start == 0 || batch.Start >= latest {
+		return true
+	}
+	h.config.Net.Send(from, transport.Control, kindBatch, &consensuspb.Batch{Format: wireFormat, LaterStart: latest})
+	return false
+}
+
+// startsOf returns what the host knows of the starts of a group's members.
+func (h *Host) startsOf(rows *consensuspb.Applied) (known []*consensuspb.Start) {
+	for _, id := range slices.Concat(rows.Voters, rows.Learners) {
+		peer := ReplicaID(id).Peer()
+		start := h.starts.of(peer)
+		if peer == h.config.Net.Self() {
+			start = h.starts.own.Load()
+		}
+		if start > firstStart {
+			known = append(known, &consensuspb.Start{Node: peer.Node, Incarnation: peer.Incarnation, Number: start})
+		}
+	}
+	return known
+}
+
+// learnStarts takes in hearsay. What it says of this host is left out: the peer that knows so drops its batches.
+func (h *Host) learnStarts(known []*consensuspb.Start) {
+	for _, start := range known {
+		if peer := (transport.Peer{Node: start.GetNode(), Incarnation: start.GetIncarnation()}); peer != h.config.Net.Self() {
+			h.starts.note(peer, start.GetNumber())
+		}
+	}
+}
+
+// tellsStarts reports whether an append may vouch for a replica, or give one the vote.
+func (r *replica) tellsStarts(m *raftpb.Message) bool {
+	return len(m.GetEntries()) > 0 && (len(r.pleas) > 0 ||
+		slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }))
+}
+
+// overtake makes this the latest start. Nothing that the replicas said before may go out under the new number.
+func (l *loop) overtake(later uint64) {
+	h := l.host
+	if later <= h.starts.own.Load() || later > math.MaxInt64 {
+		return
+	}
+	h.config.Log.Warn("a peer knows of a later start of this node, so this disk is old or a copy of it has run; its replicas begin recovery")
+	for _, p := range l.unsent {
+		p.control, p.bulk = outbox{}, outbox{}
+	}
+	h.starts.own.Store(startAfter(later))
+	h.starts.change()
+	for _, r := range h.allReplicas() {
+		r.do(r.recoverIfOvertaken)
+	}
+}
+
+func (r *replica) overtaken() bool { return r.start != r.host.starts.own.Load() }
+
+func (r *replica) recoverIfOvertaken() {
+	if !r.overtaken() {
+		return
+	}
+	if s := r.raft.BasicStatus(); s.RaftState != raft.StateFollower {
+		// Only a later term makes Raft step down.
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(standIn)), To: new(uint64(r.id)), Term: new(s.GetTerm() + 1)})
+	}
+	r.drain()
+	r.start, r.served = r.host.starts.own.Load(), false
+	r.wake()
+	r.beginRecovery()
+}
+
+// loadStarts does without a file that cannot be read. The peers tell a host what it has forgotten.
+func (h *Host) loadStarts() {
+	c, s, saved := h.config, &h.starts, &consensuspb.Starts{}
+	s.latest, s.changed = map[transport.Peer]uint64{}, make(chan struct{}, 1)
+	if err := readStarts(c.FS, c.Dir+startsSuffix, saved); ignoreMissing(err) != nil {
+		c.Log.Warn("the record of the nodes' starts cannot be read", "path", c.Dir+startsSuffix, "error", err)
+		saved.Reset()
+	}
+	h.learnStarts(saved.Peers)
+	s.unsaved.Store(false)
+	if s.own.Store(max(saved.Own, firstStart)); c.Recovering {
+		s.own.Store(startAfter(saved.Own))
+		s.change()
+	}
+}
+
+func readStarts(files vfs.FS, path string, into *consensuspb.Starts) error {
+	f, err := files.Open(path)
+	if err != nil {
+		return err
+	}
+	b, err := io.ReadAll(io.LimitReader(f, maxStartsBytes))
+	if err = errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	end := len(b) - 4
+	if end < 1 || binary.LittleEndian.Uint32(b[end:]) != checksum(b[:end]) {
+		return errors.New("it fails its checksum")
+	}
+	return into.UnmarshalVT(b[:end])
+}
+
+// saveStarts writes the starts if they have changed. Calls never overlap.
+func (h *Host) saveStarts() {
+	c, s := h.config, &h.starts
+	if !s.unsaved.Swap(false) {
+		return
+	}
+	saved := &consensuspb.Starts{Own: s.own.Load()}
+	s.mu.Lock()
+	for peer, start := range s.latest {
+		saved.Peers = append(saved.Peers, &consensuspb.Start{Node: peer.Node, Incarnation: peer.Incarnation, Number: start})
+	}
+	s.mu.Unlock()
+	if err := writeStarts(c.FS, c.Dir+startsSuffix, saved); err != nil {
+		c.Log.Debug("cannot save the nodes' starts", "error", err)
+		s.unsaved.Store(true)
+	}
+}
+
+func writeStarts(files vfs.FS, path string, saved *consensuspb.Starts) error {
+	b, err := saved.MarshalVT()
+	if err != nil {
+		return err
+	}
+	f, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(binary.LittleEndian.AppendUint32(b, checksum(b)))
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := files.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return syncDir(files, files.PathDir(path))
+}

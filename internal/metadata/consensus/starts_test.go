@@ -1,0 +1,112 @@
+package consensus
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+)
+
+// deafen keeps all that one node says from another, until that is intercepted anew.
+func (s *stage) deafen(n, to int) {
+	h := s.host(n)
+	s.mesh.Net(uint32(n)).Handle(kindBatch, func(from transport.Peer, request []byte, reply transport.Reply) {
+		if from != id(to).Peer() && (*s.rule.Load())(letter{from: int(from.Node), to: n}) || reply != nil {
+			h.receive(from, request, reply)
+		}
+	})
+}
+
+// pauseAndCopy takes a node's links away while it runs on, and starts a copy of its disk in its place. The function
+// that it returns takes the copy away, and gives the links back.
+func (s *stage) pauseAndCopy(n int) (wake func()) {
+	original, disk := s.host(n), s.nodes[n].fs
+	s.t.Cleanup(func() { _ = original.Close() })
+	s.mesh.Stop(uint32(n))
+	s.nodes[n].fs = s.image(n)
+	s.restart(n, true)
+	s.eventually("the copy has recovered", func() bool {
+		s.host(2).Transfer(1, id(1)) // Node 2 may be deaf to it.
+		return s.host(n).Settled()
+	})
+	return func() {
+		s.stop(n)
+		s.mesh.Cut(uint32(n))
+		net := s.mesh.Restart(uint32(n), 1)
+		s.nodes[n].fs = disk
+		s.nodes[n].host.Store(original)
+		s.onLoop(n, func() { original.config.Net = net })
+		s.intercept(n)
+		s.mesh.Heal(uint32(n))
+		s.connect()
+	}
+}
+
+// The copy makes commits with the leader. The original never restarted, and would make a second majority with the
+// voter that lacks them.
+func TestProcessThatWasPausedDoesNotVoteBesideACopyOfItsDisk(t *testing.T) {
+	t.Parallel()
+	for _, laggard := range []string{"has heard from the copy", "has heard only from the leader", "has restarted since"} {
+		t.Run(laggard, func(t *testing.T) {
+			s := newStage(t, 3, Config{}, 1, 2, 3)
+			if laggard == "has heard only from the leader" {
+				s.deafen(2, 3)
+			}
+			wake := s.pauseAndCopy(3)
+			s.verify(1, 1, 2, 3)
+			s.deliver(func(l letter) bool { return l.to != 2 && l.from != 2 })
+			s.commit(1, 3, 0, 2)
+			s.verify(1, 1, 3)
+			s.deliver(func(l letter) bool { return l.to != 1 && l.from != 1 })
+			if laggard == "has restarted since" {
+				s.stop(3)
+				s.stop(2)
+				s.restart(2, false)
+			}
+			wake()
+			s.intercept(2)
+			s.inside(2, (*replica).nudge)
+			s.inside(3, (*replica).rouse)
+			s.staysLeaderless(2, 3)
+			s.awaitWaitingFor(3, 1, id(1))
+			s.deliverAll()
+			s.verify(1, 1, 2, 3)
+		})
+	}
+}
+
+// Node 4 joins after the copy has recovered, and hears only from the leader.
+func TestNewcomerDoesNotVoteWithAProcessThatACopyHasOvertaken(t *testing.T) {
+	s := newStage(t, 4, Config{}, 1, 2, 3)
+	s.deliver(func(l letter) bool { return l.from != 3 || l.kind != raftpb.MsgPreVote })
+	wake := s.pauseAndCopy(3)
+	s.deafen(4, 3)
+	s.change((*Host).AddLearner, 1, id(4))
+	must(t, s.host(4).Join(1, id(4)))
+	s.change((*Host).Promote, 1, id(4))
+	s.change((*Host).Remove, 1, id(2))
+	s.stop(2)
+	s.verify(1, 1, 3, 4)
+	s.deliver(func(l letter) bool { return l.to != 4 && l.from != 4 })
+	s.commit(1, 3, 0, 4)
+	s.deliver(func(l letter) bool { return l.to != 1 && l.from != 1 })
+	wake()
+	s.intercept(4)
+	s.inside(4, (*replica).rouse)
+	s.staysLeaderless(4, 3)
+	s.deliverAll()
+	s.verify(1, 1, 3, 4)
+}
+
+// A copy that ran for a moment has overtaken the node, which leads. It must take its place again.
+func TestProcessGoesOnOnceTheCopyThatOvertookItHasStopped(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	leader := s.leader(1)
+	s.pauseAndCopy(leader)()
+	s.commit(1, 3, 0)
+	s.verify(1, 1, 2, 3)
+	s.eventually("it is settled", s.host(leader).Settled)
+	s.stop(leader%3 + 1)
+	s.commit(1, 3, 0)
+}
