@@ -186,6 +186,8 @@ type Node struct {
 	WasStore bool `protobuf:"varint,24,opt,name=was_store,json=wasStore,proto3" json:"was_store,omitempty"`
 	// Its store's disk has died while the node runs. Namespaces take the store as written off; its replicas stay.
 	StoreDead bool `protobuf:"varint,30,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
+	// The disk under its log and tables is full, so its replicas take no commits. They are replaced as if it were down.
+	MetaFull bool `protobuf:"varint,75,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
 	// It may give up all its replicas, which are damaged, or has done so and not yet reported them lost. No other node may count on them.
 	SettingAside bool `protobuf:"varint,25,opt,name=setting_aside,json=settingAside,proto3" json:"setting_aside,omitempty"`
 	// How many cores its process may use.
@@ -362,6 +364,13 @@ func (x *Node) GetWasStore() bool {
 func (x *Node) GetStoreDead() bool {
 	if x != nil {
 		return x.StoreDead
+	}
+	return false
+}
+
+func (x *Node) GetMetaFull() bool {
+	if x != nil {
+		return x.MetaFull
 	}
 	return false
 }
@@ -1416,6 +1425,7 @@ type UpdateNode struct {
 	// If set, no node's fate may have changed after this epoch, so that two drains cannot each count on the other node.
 	SeenFatesEpoch uint64 `protobuf:"varint,10,opt,name=seen_fates_epoch,json=seenFatesEpoch,proto3" json:"seen_fates_epoch,omitempty"`
 	StoreDead      *bool  `protobuf:"varint,15,opt,name=store_dead,json=storeDead,proto3,oneof" json:"store_dead,omitempty"`
+	MetaFull       *bool  `protobuf:"varint,75,opt,name=meta_full,json=metaFull,proto3,oneof" json:"meta_full,omitempty"`
 	// To set it is refused while a group needs the node for its majority.
 	SettingAside  *bool   `protobuf:"varint,11,opt,name=setting_aside,json=settingAside,proto3,oneof" json:"setting_aside,omitempty"`
 	Cores         *uint32 `protobuf:"varint,20,opt,name=cores,proto3,oneof" json:"cores,omitempty"`
@@ -1526,6 +1536,13 @@ func (x *UpdateNode) GetSeenFatesEpoch() uint64 {
 func (x *UpdateNode) GetStoreDead() bool {
 	if x != nil && x.StoreDead != nil {
 		return *x.StoreDead
+	}
+	return false
+}
+
+func (x *UpdateNode) GetMetaFull() bool {
+	if x != nil && x.MetaFull != nil {
+		return *x.MetaFull
 	}
 	return false
 }
@@ -1950,7 +1967,7 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xd5\x04\n" +
+	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xf2\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1976,7 +1993,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"fate_epoch\x18\x12 \x01(\x04R\tfateEpoch\x12\x1b\n" +
 	"\twas_store\x18\x18 \x01(\bR\bwasStore\x12\x1d\n" +
 	"\n" +
-	"store_dead\x18\x1e \x01(\bR\tstoreDead\x12#\n" +
+	"store_dead\x18\x1e \x01(\bR\tstoreDead\x12\x1b\n" +
+	"\tmeta_full\x18K \x01(\bR\bmetaFull\x12#\n" +
 	"\rsetting_aside\x18\x19 \x01(\bR\fsettingAside\x12\x14\n" +
 	"\x05cores\x18( \x01(\rR\x05cores\x12\x12\n" +
 	"\x04cell\x18) \x01(\rR\x04cell\"\xa0\x01\n" +
@@ -2065,7 +2083,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\x13.varve.cluster.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12-\n" +
-	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\"\x99\x04\n" +
+	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\"\xc9\x04\n" +
 	"\n" +
 	"UpdateNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
@@ -2083,16 +2101,19 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10seen_fates_epoch\x18\n" +
 	" \x01(\x04R\x0eseenFatesEpoch\x12\"\n" +
 	"\n" +
-	"store_dead\x18\x0f \x01(\bH\x05R\tstoreDead\x88\x01\x01\x12(\n" +
-	"\rsetting_aside\x18\v \x01(\bH\x06R\fsettingAside\x88\x01\x01\x12\x19\n" +
-	"\x05cores\x18\x14 \x01(\rH\aR\x05cores\x88\x01\x01B\a\n" +
+	"store_dead\x18\x0f \x01(\bH\x05R\tstoreDead\x88\x01\x01\x12 \n" +
+	"\tmeta_full\x18K \x01(\bH\x06R\bmetaFull\x88\x01\x01\x12(\n" +
+	"\rsetting_aside\x18\v \x01(\bH\aR\fsettingAside\x88\x01\x01\x12\x19\n" +
+	"\x05cores\x18\x14 \x01(\rH\bR\x05cores\x88\x01\x01B\a\n" +
 	"\x05_downB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
 	"\v_free_bytesB\x0e\n" +
 	"\f_written_offB\v\n" +
 	"\t_drainingB\r\n" +
-	"\v_store_deadB\x10\n" +
+	"\v_store_deadB\f\n" +
+	"\n" +
+	"_meta_fullB\x10\n" +
 	"\x0e_setting_asideB\b\n" +
 	"\x06_cores\"s\n" +
 	"\n" +

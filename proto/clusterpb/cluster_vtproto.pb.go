@@ -46,6 +46,7 @@ func (m *Node) CloneVT() *Node {
 	r.FateEpoch = m.FateEpoch
 	r.WasStore = m.WasStore
 	r.StoreDead = m.StoreDead
+	r.MetaFull = m.MetaFull
 	r.SettingAside = m.SettingAside
 	r.Cores = m.Cores
 	r.Cell = m.Cell
@@ -480,6 +481,10 @@ func (m *UpdateNode) CloneVT() *UpdateNode {
 		tmpVal := *rhs
 		r.StoreDead = &tmpVal
 	}
+	if rhs := m.MetaFull; rhs != nil {
+		tmpVal := *rhs
+		r.MetaFull = &tmpVal
+	}
 	if rhs := m.SettingAside; rhs != nil {
 		tmpVal := *rhs
 		r.SettingAside = &tmpVal
@@ -670,6 +675,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MetaFull {
+		i--
+		if m.MetaFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.Cell != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
@@ -1899,6 +1916,18 @@ func (m *UpdateNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MetaFull != nil {
+		i--
+		if *m.MetaFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Cores != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Cores))
 		i--
@@ -2464,6 +2493,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.Cell != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cell))
 	}
+	if m.MetaFull {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2930,6 +2962,9 @@ func (m *UpdateNode) SizeVT() (n int) {
 	}
 	if m.Cores != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Cores))
+	}
+	if m.MetaFull != nil {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3625,6 +3660,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MetaFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6336,6 +6391,27 @@ func (m *UpdateNode) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cores = &v
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MetaFull = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

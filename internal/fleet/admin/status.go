@@ -164,10 +164,12 @@ func (r report) addGroups() {
 		leaving := countFunc(g.replicas, func(replica uint64) bool {
 			return r.m.Replica(g.id, consensus.ReplicaID(replica)).GetStage() == cluster.Leaving
 		})
+		// One on a full disk confirms reads, but takes no commit.
+		full := countFunc(g.replicas, func(replica uint64) bool { return r.m.Current(peerOf(replica)).GetMetaFull() })
 		r.WeakestGroup = weaker(r.WeakestGroup, int32(present-len(g.replicas)/2-1), g.name)
 		if 2*present <= len(g.replicas) {
 			stopped = append(stopped, g.name)
-		} else if size := int(r.m.ReplicaSet(g.id).GetSize()); present < len(g.replicas) || present-leaving < size && size <= hosts {
+		} else if size := int(r.m.ReplicaSet(g.id).GetSize()); present < len(g.replicas) || full > 0 || present-leaving < size && size <= hosts {
 			short = append(short, g.name)
 		}
 	}

@@ -37,7 +37,7 @@ func worthReporting(reported, free uint64, rested bool) bool {
 	return rested && larger-smaller > larger/8
 }
 
-// keepRecord corrects this node's own record: its address and cores, its free space, whether its store is dead and, by an appeal, its down mark.
+// keepRecord corrects this node's own record: its address and cores, its free space, whether its store is dead or its log's disk full and, by an appeal, its down mark.
 func (m *Member) keepRecord(ctx context.Context) error {
 	var reportedAt time.Time
 	// movedAt is the epoch at which this process put its address in the map.
@@ -83,7 +83,10 @@ func (m *Member) correction(node *clusterpb.Node, rested bool) *clusterpb.Update
 	if m.StoreDead != nil && m.StoreDead() != node.StoreDead {
 		update.StoreDead = new(!node.StoreDead)
 	}
-	if update.Address == nil && update.Cores == nil && update.FreeBytes == nil && update.StoreDead == nil {
+	if m.Host != nil && m.Host.DiskFull() != node.MetaFull {
+		update.MetaFull = new(!node.MetaFull)
+	}
+	if update.Address == nil && update.Cores == nil && update.FreeBytes == nil && update.StoreDead == nil && update.MetaFull == nil {
 		return nil
 	}
 	return update

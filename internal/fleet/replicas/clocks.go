@@ -11,7 +11,7 @@ import (
 
 // In units of DownAfter.
 const (
-	// stallDowns is how long a newcomer may take nothing in before it is given up.
+	// stallDowns is how long a newcomer may come no nearer before it is given up.
 	stallDowns = 3
 	// shunDowns is how long its node is then passed over. That doubles, up to maxShunDowns, while it fails again.
 	shunDowns, maxShunDowns = 10, 320
@@ -38,7 +38,7 @@ type clocks struct {
 
 type nodeClock struct {
 	record *clusterpb.Node
-	// since is when the node was first seen to be as it is: down, or up in this run.
+	// since is when the node was first seen to be as it is: absent, or up in this run.
 	since        time.Time
 	shunnedFor   time.Duration
 	shunnedUntil time.Time
@@ -71,7 +71,7 @@ func (c *clocks) see(m *cluster.Map) {
 		if clock == nil || clock.record.Incarnation != node.Incarnation {
 			clock = &nodeClock{since: now}
 			c.nodes[node.Id] = clock
-		} else if clock.record.Down != node.Down || clock.record.Crashes != node.Crashes {
+		} else if absent(clock.record) != absent(node) || clock.record.Crashes != node.Crashes {
 			clock.since = now
 		}
 		clock.record = node
@@ -82,7 +82,7 @@ func (c *clocks) steady(node uint32) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	clock := c.nodes[node]
-	return clock != nil && !clock.record.Down && time.Since(clock.since) >= c.replaceAfter
+	return clock != nil && !absent(clock.record) && time.Since(clock.since) >= c.replaceAfter
 }
 
 func (c *clocks) shun(node uint32) {
@@ -110,7 +110,7 @@ func (c *clocks) facts() facts {
 		}
 	}
 	for id, clock := range c.nodes {
-		if lasted := now.Sub(clock.since) >= c.replaceAfter; lasted && clock.record.Down {
+		if lasted := now.Sub(clock.since) >= c.replaceAfter; lasted && absent(clock.record) {
 			f.away[id] = true
 		} else if lasted {
 			f.steady[id] = true

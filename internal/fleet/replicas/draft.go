@@ -20,6 +20,10 @@ type host struct {
 	arriving, departing int
 }
 
+// absent reports whether a node's replicas take no commits. One whose disk is full still answers, but a group that counts
+// on it stops at the next loss.
+func absent(node *clusterpb.Node) bool { return node.Down || node.MetaFull }
+
 // draft is the meta nodes and their homes during one pass of planning.
 type draft struct {
 	hosts map[uint32]*host
@@ -36,7 +40,7 @@ func newDraft(m *cluster.Map, f facts) *draft {
 		if !node.Meta {
 			continue
 		}
-		on := &host{Node: node, away: node.Down && f.away[node.Id], steady: f.steady[node.Id], open: !node.Down && !node.Draining && !f.shunned[node.Id]}
+		on := &host{Node: node, away: absent(node) && f.away[node.Id], steady: f.steady[node.Id], open: !absent(node) && !node.Draining && !f.shunned[node.Id]}
 		if h.hosts[node.Id] = on; on.open {
 			h.open = append(h.open, on)
 		}
@@ -139,7 +143,7 @@ type member struct {
 }
 
 func (m member) lost() bool { return m.host == nil || m.Lost }
-func (m member) live() bool { return !m.lost() && !m.host.Down }
+func (m member) live() bool { return !m.lost() && !absent(m.host.Node) }
 
 // unwanted reports whether the replica should be replaced, though it is not lost.
 func (m member) unwanted() bool { return !m.lost() && (m.host.away || m.host.Draining) }

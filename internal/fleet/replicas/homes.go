@@ -164,7 +164,7 @@ func (at *home) chooseLeader() {
 	old := at.members[0].host
 	old.leads--
 	best := slices.MinFunc(at.members, func(a, b member) int {
-		unfit := func(on *host) bool { return on.Down || on.Draining }
+		unfit := func(on *host) bool { return absent(on.Node) || on.Draining }
 		unproven := func(on *host) bool { return on != old && !on.steady }
 		return cmp.Or(compareBools(unfit(a.host), unfit(b.host)), compareBools(unproven(a.host), unproven(b.host)),
 			cmp.Compare(a.host.leads, b.host.leads), cmp.Compare(b.host.Cores, a.host.Cores))

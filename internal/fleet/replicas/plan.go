@@ -111,7 +111,7 @@ func (g *group) cull() *clusterpb.ReplicaChange {
 	// Should another have gone down meanwhile, that one goes, so that the group keeps all its live voters.
 	replaced := g.voters[i].Replaces
 	worst := slices.MaxFunc(g.voters, func(a, b member) int {
-		return cmp.Or(compareBools(a.host.Down, b.host.Down), compareBools(a.Id == replaced, b.Id == replaced))
+		return cmp.Or(compareBools(absent(a.host.Node), absent(b.host.Node)), compareBools(a.Id == replaced, b.Id == replaced))
 	})
 	return g.change(clusterpb.Act_ACT_DISMISS, worst.Id)
 }
@@ -127,7 +127,7 @@ func (g *group) calledOff() bool {
 func (p *planner) mend(g *group) bool {
 	var going member
 	for _, voter := range g.voters {
-		if voter.unwanted() && (going.Replica == nil || voter.host.Down) {
+		if voter.unwanted() && (going.Replica == nil || absent(voter.host.Node)) {
 			going = voter
 		}
 	}

@@ -42,7 +42,7 @@ type charge struct {
 	again, handOver   hold
 
 	term uint64 // in which it was last seen to lead
-	// The newcomer that it waits for, and when that last took something in.
+	// The newcomer that it waits for, and when that last came nearer.
 	awaited consensus.ReplicaID
 	fed     uint64
 	fedAt   time.Time
@@ -166,7 +166,7 @@ func (u *reconciler) checkReplica(replica *clusterpb.Replica, c *charge, status 
 	return step{action: rest}
 }
 
-// checkProgress gives up a newcomer that has long taken nothing in. One that is merely large is waited for.
+// checkProgress gives up a newcomer that has long come no nearer. One that is merely large is waited for.
 func (u *reconciler) checkProgress(c *charge, status consensus.Status, next step) step {
 	if c.term != status.Term {
 		c.term, c.awaited, c.handOver = status.Term, 0, hold{until: time.Now().Add(u.DownAfter)}

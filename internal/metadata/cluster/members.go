@@ -105,7 +105,7 @@ func (m *Machine) join(batch *tables.Batch, join *clusterpb.Join) (*clusterpb.Di
 		return nil, err
 	}
 	node.Down, node.WrittenOff, node.Removed, node.WasStore, node.SettingAside = false, false, false, false, false
-	node.StoreDead = false
+	node.StoreDead, node.MetaFull = false, false
 	node.Draining = holder.GetDraining()
 	disk := &clusterpb.Disk{Node: node.Id, Incarnation: node.Incarnation}
 	batch.Put(diskKey(node.DiskId), disk)
@@ -183,6 +183,9 @@ func (m *Machine) updateNode(batch *tables.Batch, update *clusterpb.UpdateNode) 
 		if err := m.state.checkLabels(node); err != nil {
 			return err
 		}
+	}
+	if update.MetaFull != nil {
+		node.MetaFull = *update.MetaFull
 	}
 	if update.Cores != nil {
 		node.Cores = *update.Cores

@@ -123,7 +123,7 @@ type Status struct {
 	Term, Applied    uint64
 	Voters, Learners []ReplicaID
 	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
-	Fed              uint64      // on the leader: it rises for as long as a learner is taking the state in
+	Fed              uint64      // on the leader: it rises for as long as a learner is catching up
 	Idle             bool
 	// Disputed says that the replica differs from another, and that no majority has said which is right.
 	Disputed bool

@@ -40,9 +40,9 @@ type idleness struct {
 // follower is what a leader knows of another member, beyond what Raft does.
 type follower struct {
 	silentTicks int
-	idle        bool   // it has agreed, in the present lull
-	bulkThrough uint64 // the last entry that was sent on the lane for bulk
-	fedThrough  uint64 // the last entry that it had, as a learner
+	idle        bool    // it has agreed, in the present lull
+	bulkThrough uint64  // the last entry that was sent on the lane for bulk
+	leastBehind *uint64 // as a learner, in entries, since its last snapshot
 	lap         lap
 	snapshot    outgoingSnapshot
 	report      report

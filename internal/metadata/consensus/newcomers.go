@@ -34,12 +34,19 @@ func (h *Host) Lost(group uint64, id ReplicaID, made bool) bool {
 	return made || h.log.State(group).GetReplica() >= uint64(id)
 }
 
-// noteIntake counts a tick in which a learner has taken something in, or has only waited for its turn to.
+// noteIntake counts a tick in which a learner has come nearer to the commit index than ever before, is taking a snapshot in,
+// or has only waited for its turn to. To take entries in is not enough: one that cannot keep pace does so for ever.
 func (r *replica) noteIntake(f *follower, p tracker.Progress) {
-	s := &f.snapshot
-	streams := s.cancel != nil && s.failures < maxFailedStreams
-	if p.IsLearner && (p.Match > f.fedThrough || streams || r.host.loop.ticks < s.queuedUntil) {
-		f.fedThrough = p.Match
+	if !p.IsLearner {
+		return
+	}
+	s, behind := &f.snapshot, r.commit-min(r.commit, p.Match)
+	switch {
+	case s.cancel != nil && s.failures < maxFailedStreams, r.host.loop.ticks < s.queuedUntil:
+		f.leastBehind = nil
+		r.fed.Add(1)
+	case p.Match > 0 && (f.leastBehind == nil || behind < *f.leastBehind):
+		f.leastBehind = new(behind)
 		r.fed.Add(1)
 	}
 }
