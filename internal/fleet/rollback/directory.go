@@ -56,13 +56,15 @@ func (w *Witness) Current() (current bool, silent []transport.Peer) {
 	defer w.mu.Unlock()
 	answered := false
 	for peer, known := range w.watchers {
-		if known.current && !w.vacated[peer] && (!known.answered && !w.cleared || known.epoch > m.Epoch()) {
+		stranger := m.Node(peer.Node) == nil
+		unheard := !known.answered && (stranger || !w.cleared)
+		if (known.current || stranger) && !w.vacated[peer] && (unheard || known.epoch > m.Epoch()) {
 			silent = append(silent, peer)
 		}
 		answered = answered || known.current && known.answered
 	}
 	slices.SortFunc(silent, func(a, b transport.Peer) int { return cmp.Compare(a.Node, b.Node) })
-	if w.ledger.Behind != "" || !answered && time.Since(w.started) <= stragglerTime {
+	if w.ledger.Behind != "" || !answered && (w.serving.IsZero() || time.Since(w.serving) <= stragglerTime) {
 		return w.Newborn, nil
 	}
 	return len(silent) == 0, silent

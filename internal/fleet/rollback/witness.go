@@ -65,6 +65,8 @@ type Witness struct {
 
 	mu   sync.Mutex
 	host *consensus.Host
+	// serving is since when other nodes can call, or zero.
+	serving time.Time
 	// ledger is what the next save writes, and `synced` the newest mark of this run that is on the disk.
 	ledger *pb.Ledger
 	synced *pb.Mark
@@ -114,7 +116,7 @@ func (w *Witness) Count() uint64 {
 // Run works until ctx ends, and then returns nil; or it returns a membership.RolledBack. The host and the store may be nil.
 func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.Store) error {
 	w.mu.Lock()
-	w.host = host
+	w.host, w.serving = host, time.Now()
 	w.mu.Unlock()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return w.keepLedger(ctx) })
