@@ -56,3 +56,34 @@ func (r *replica) hearCommit(m *consensuspb.Message) {
 	})
 	_ = r.raft.ForgetLeader() // It cannot fail.
 }
+
+// lend adds to an answer what follows the asker's log, if this replica cannot lead and so has no other way to pass it on.
+// A leaver's last entries may be committed, and nobody else's.
+func (r *replica) lend(probe, answer *consensuspb.Message) {
+	if probe.Index == 0 || r.mayLead() {
+		return
+	}
+	last, _ := r.entries.LastIndex()
+	if term, err := r.entries.Term(probe.Index); err != nil || term != probe.LogTerm {
+		return
+	}
+	entries, err := r.entries.Entries(probe.Index+1, last+1, maxAppendBytes)
+	if err == nil {
+		answer.Index, answer.LogTerm, answer.Entries = probe.Index, probe.LogTerm, wireEntries(entries)
+	}
+}
+
+// borrow takes such entries as an append that came late. They only lengthen the log, and are acknowledged to no one.
+func (r *replica) borrow(m *consensuspb.Message) {
+	if len(m.Entries) == 0 || r.inRecovery() || !r.mayLead() {
+		return
+	}
+	r.drain() // The end of the log must be current.
+	if r.leader != 0 || !r.belowFloor() || m.Index != r.last || m.LogTerm != r.lastTerm || m.Entries[len(m.Entries)-1].Term > r.term || !r.takes(m) {
+		return
+	}
+	r.step(raftMessage(&consensuspb.Message{
+		Type: int32(raftpb.MsgApp), From: standIn, To: m.To, Term: r.term, Index: m.Index, LogTerm: m.LogTerm, Entries: m.Entries,
+	}))
+	_ = r.raft.ForgetLeader() // It cannot fail.
+}

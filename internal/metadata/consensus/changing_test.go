@@ -175,6 +175,28 @@ func TestGroupThatLosesOnlyItsLeaderDuringARemovalElectsAnother(t *testing.T) {
 	s.awaitElection(2, 3, 4)
 }
 
+// Of three voters, the leader and the leaver are a majority, so an entry that only the leaver has may be committed.
+func TestLeaderThatCrashesDuringARemovalLeavesAGroupThatElectsAgain(t *testing.T) {
+	s := newStillStage(t, 3, 1, 2, 3)
+	removal := s.lastIndex(1) + 1
+	s.deliverOnlyAppends(func(l letter) bool { return l.to == 3 || l.message.Commit < removal && l.message.Index < removal })
+	s.proposeChange(raftpb.ConfChangeRemoveNode, id(3))
+	acks, synced := []letter{s.awaitAck(2, removal), s.awaitAck(3, removal)}, s.image(1)
+	s.begin(1, 1, 0)
+	s.awaitOffer(3, removal+1)
+	for _, ack := range acks {
+		s.deliverLate(ack)
+	}
+	s.eventually("the leaver applies its removal", func() bool { return len(s.status(3, 1).Voters) == 2 })
+	s.stop(1)
+	s.deliverAll()
+	s.rollBack(1, synced, true)
+	s.awaitElection(1, 2, 3)
+	if max(s.applied(1), s.applied(2)) != 4 {
+		t.Fatal("the command that only the leaver had is lost")
+	}
+}
+
 // Node 1 is in recovery, and has an answer from a learner. While it hears nothing, the learner takes over from node 3.
 // Then node 2's disk is lost. Nodes 1 and 4 are a majority, and hear each other.
 func TestReplicaInRecoveryAsksAgainALearnerThatHasSinceBecomeAVoter(t *testing.T) {

@@ -101,13 +101,8 @@ func (r *replica) send(m *raftpb.Message) {
 		Idle: m.GetType() == raftpb.MsgHeartbeat && r.lulling() && m.GetCommit() == r.last ||
 			m.GetType() == raftpb.MsgHeartbeatResp && r.idle,
 	}
-	if n := len(m.GetEntries()); n > 0 {
-		entries := make([]consensuspb.Entry, n)
-		out.Entries = make([]*consensuspb.Entry, n)
-		for i, e := range m.GetEntries() {
-			entries[i].Term, entries[i].Type, entries[i].Data = e.GetTerm(), int32(e.GetType()), e.GetData()
-			out.Entries[i] = &entries[i]
-		}
+	if len(m.GetEntries()) > 0 {
+		out.Entries = wireEntries(m.GetEntries())
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		out.TroubleTicks = r.recentTrouble()
@@ -121,6 +116,15 @@ func (r *replica) send(m *raftpb.Message) {
 		f = r.follower(ReplicaID(out.To))
 	}
 	r.host.loop.enqueue(out, f)
+}
+
+func wireEntries(from []*raftpb.Entry) []*consensuspb.Entry {
+	entries, out := make([]consensuspb.Entry, len(from)), make([]*consensuspb.Entry, len(from))
+	for i, e := range from {
+		entries[i].Term, entries[i].Type, entries[i].Data = e.GetTerm(), int32(e.GetType()), e.GetData()
+		out[i] = &entries[i]
+	}
+	return out
 }
 
 // enqueue adds a message to this turn's batch. f is the receiver if the message is an append.

@@ -72,7 +72,11 @@ func (r *replica) probe(to ReplicaID, plea bool) {
 	}
 	q.asked[to] = l.ticks
 	probe := &consensuspb.Probe{Nonce: q.nonce + q.round, Plea: plea, Members: r.members()}
-	l.enqueue(&consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Probe: probe}, nil)
+	m := &consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Probe: probe}
+	if r.served {
+		m.Index, m.LogTerm = r.last, r.lastTerm // It is below its floor, and would be lent what follows.
+	}
+	l.enqueue(m, nil)
 }
 
 // tickStanding asks again. Only then does it plead, so a restart among living voters adds nothing to any log.
@@ -225,12 +229,15 @@ func (r *replica) summarise(witnesses []ReplicaID) summary {
 
 // hearProbe answers even in recovery, or voters that crash together would wait for each other. The last entry
 // need not be synced: a leader sends entries, and may have them acknowledged, before its own disk has them.
-func (r *replica) hearProbe(from ReplicaID, probe *consensuspb.Probe) {
+func (r *replica) hearProbe(m *consensuspb.Message) {
+	from, probe := ReplicaID(m.From), m.Probe
 	r.learnMembers(probe.Members)
-	r.answer(from, &consensuspb.Answer{
+	answer := r.answer(from, &consensuspb.Answer{
 		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last,
 		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(),
 	})
+	r.lend(m, answer)
+	r.host.loop.enqueue(answer, nil)
 	if probe.Plea && r.leads() {
 		r.vouch(from, probe.Nonce)
 	}
@@ -249,14 +256,14 @@ func (r *replica) vouch(to ReplicaID, nonce uint64) {
 	p := &proposal{replica: r, kind: raftpb.EntryNormal, deadline: time.Now().Add(answerWait)}
 	p.done = func(_ any, err error) {
 		if delete(r.pleas, to); err == nil {
-			r.answer(to, &consensuspb.Answer{
+			r.host.loop.enqueue(r.answer(to, &consensuspb.Answer{
 				Nonce: nonce, Term: r.term, LastTerm: p.term, LastIndex: p.index, Vouches: true, Members: r.members(),
-			})
+			}), nil)
 		}
 	}
 	p.arrive()
 }
 
-func (r *replica) answer(to ReplicaID, a *consensuspb.Answer) {
-	r.host.loop.enqueue(&consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Answer: a, Starts: r.host.startsOf(r.seen)}, nil)
+func (r *replica) answer(to ReplicaID, a *consensuspb.Answer) *consensuspb.Message {
+	return &consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Answer: a, Starts: r.host.startsOf(r.seen)}
 }

@@ -151,11 +151,12 @@ func (r *replica) screen(m *consensuspb.Message) bool {
 		delete(r.inquiry.givenUp, ReplicaID(m.From).Peer())
 	}
 	if m.Answer != nil {
+		r.borrow(m)
 		r.hearAnswer(ReplicaID(m.From), m.Answer)
 		return true
 	}
 	if m.Probe != nil {
-		r.hearProbe(ReplicaID(m.From), m.Probe)
+		r.hearProbe(m)
 	}
 	if r.inRecovery() {
 		r.noteSignOfLife(m)
