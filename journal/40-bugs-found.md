@@ -52,6 +52,6 @@ and made over 15,000 of them while the simulated clock, and with it the garbage 
 - `FuzzPeerRequests` lost its worker once at b64b787, and the input that it kept does not repeat that. It may be the bug of 0f3aede.
 - Simulation seed 30530, at aba137d, passed but needed `node rm` with no crash at all. We think that a stop on probation explains it, and have not shown that.
 - A vote still waits behind its own group's backlog, and a query that needs over 10 s still fails.
-- A learner that takes entries in but can never keep pace is neither promoted nor replaced.
+- A learner that takes entries in but can never keep pace was neither promoted nor replaced, until [bug 52](bug-52-slow-learner.md) was fixed.
 - `status` has no code for a full disk under the log and the tables.
 - A founder whose very first start was cut short, and whose tables were then damaged, ends at every start, and its message gives no remedy. No cluster exists yet at that point.

@@ -15,7 +15,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
-// Beside these, a node's directory holds its formats, the identity and the map, which belong to membership, and the witness's ledger.
+// Beside these, a node's directory holds its formats, the identity and the map, which belong to membership, the witness's ledger,
+// and two small files that consensus keeps beside its folder.
 const (
 	lockFile    = "lock"
 	storeFolder = "store"

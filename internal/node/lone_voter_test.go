@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -84,6 +85,14 @@ func TestAnImageOfALoneNodeThatWasCutOffIsFoundOutLate(t *testing.T) {
 	image := o.outgrow()
 	o.cutOff("n1")
 	o.run(image)
+	// Nothing can tell this from a cluster of one node that has restarted.
+	var head uint64
+	o.await("it answers", func() bool {
+		ns, err := o.client(o.nodes["n1"]).GetNamespace(t.Context(), "tiles")
+		head = ns.Head
+		return err == nil
+	})
+	knownbug.Expect(t, "07", head == o.head-1, "an image that knows of no other node, and that none can reach, gives its old head")
 	for i := range o.mapAt(o.nodes["n2"]).Epoch() + 10 {
 		o.await("it makes a namespace", func() bool {
 			_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), fmt.Sprint("more", i), client.CreateOptions{})

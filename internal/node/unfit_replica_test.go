@@ -117,7 +117,9 @@ func TestStatusCallsAGroupWithAVoterOnAFullDiskDegraded(t *testing.T) {
 	disk, c := g.follower.FS.(*disktest.FS), g.client(g.leader)
 	disk.SetHook(disktest.Full)
 	defer disk.SetHook(nil)
-	g.await("the group is degraded", func() bool { return g.hasProblem(c, "META_DISK_FULL", g.follower.Name) && g.hasProblem(c, "GROUP_DEGRADED", "tiles") })
+	g.await("the group is degraded", func() bool {
+		return g.hasProblem(c, "META_DISK_FULL", g.follower.Name) && g.hasProblem(c, "GROUP_DEGRADED", "tiles")
+	})
 	disk.SetHook(nil)
 	g.await("it is whole again", func() bool { return !g.hasProblem(c, "GROUP_DEGRADED", "tiles") })
 }

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
 
@@ -109,4 +110,14 @@ func TestProcessGoesOnOnceTheCopyThatOvertookItHasStopped(t *testing.T) {
 	s.eventually("it is settled", s.host(leader).Settled)
 	s.stop(leader%3 + 1)
 	s.commit(1, 3, 0)
+}
+
+// A lone voter commits without a word to anyone, so there is nobody to drop its messages.
+func TestTwoCopiesOfALoneVoterAreTwoGroups(t *testing.T) {
+	s := newStage(t, 2, Config{}, 1)
+	wake := s.pauseAndCopy(1)
+	s.commit(1, 3, 0)
+	acknowledged := s.applied(1)
+	wake()
+	knownbug.Expect(t, "09", s.applied(s.leader(1)) == acknowledged-3, "the paused process of a lone voter serves fresh reads without its copy's commits")
 }
