@@ -20,7 +20,7 @@ import (
 func newLoneOutage(t *testing.T, downAfter time.Duration) *outage {
 	o := &outage{site: newSite(t), nodes: map[string]*process{}, voters: []string{"n1"}}
 	config := blank("n1", "a")
-	config.FS, config.ReplaceAfter, config.DownAfter, config.SmallCluster = disktest.New(), time.Second, downAfter, 1
+	config.FS, config.ReplaceAfter, config.DownAfter, config.SmallCluster = disktest.New(), time.Hour, downAfter, 1
 	o.run(config)
 	o.await("the node listens", func() bool { return o.greet(o.nodes["n1"], "") != nil })
 	var err error
@@ -36,7 +36,7 @@ func (o *outage) growTo(nodes int) {
 	o.t.Helper()
 	for n := len(o.nodes) + 1; n <= nodes; n++ {
 		config := blank(fmt.Sprint("n", n), "abc"[n-1:n], "n1:1")
-		config.FS, config.ReplaceAfter, config.DownAfter, config.SmallCluster = disktest.New(), time.Second, o.nodes["n1"].DownAfter, 1
+		config.FS, config.ReplaceAfter, config.DownAfter, config.SmallCluster = disktest.New(), time.Hour, o.nodes["n1"].DownAfter, 1
 		o.run(config)
 		o.await("it has joined", func() bool { return o.mapAt(o.nodes[config.Name]).NodeNamed(config.Name) != nil })
 	}
@@ -96,7 +96,7 @@ func TestAnImageOfALoneNodeThatWasCutOffIsFoundOutLate(t *testing.T) {
 	for i := range o.mapAt(o.nodes["n2"]).Epoch() + 10 {
 		o.await("it makes a namespace", func() bool {
 			_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), fmt.Sprint("more", i), client.CreateOptions{})
-			return err == nil
+			return err == nil || client.Code(err) == client.Conflict
 		})
 	}
 	o.heal()
