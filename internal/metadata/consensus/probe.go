@@ -31,6 +31,7 @@ type inquiry struct {
 	noLog   map[ReplicaID]bool      // have answered that their logs are lost
 	givenUp map[transport.Peer]bool // by an operator
 	leader  ReplicaID               // the last that acted as one
+	doubted bool                    // it is a lone voter that waits for its directory
 
 	askAt, pauseTicks uint64
 }
@@ -71,7 +72,11 @@ func (r *replica) probe(to ReplicaID, plea bool) {
 	}
 	q.asked[to] = l.ticks
 	probe := &consensuspb.Probe{Nonce: q.nonce + q.round, Plea: plea, Members: r.members()}
-	l.enqueue(&consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Probe: probe}, nil)
+	m := &consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Probe: probe}
+	if r.served {
+		m.Index, m.LogTerm = r.last, r.lastTerm // It is below its floor, and would be lent what follows.
+	}
+	l.enqueue(m, nil)
 }
 
 // tickStanding asks again. Only then does it plead, so a restart among living voters adds nothing to any log.
@@ -89,6 +94,8 @@ func (r *replica) tickStanding() {
 		r.sleep() // It is empty, and has nobody to ask until it is spoken to.
 	case q.due(now):
 		r.askAgain()
+	case q.doubted:
+		r.review()
 	}
 }
 
@@ -154,7 +161,10 @@ func (r *replica) review() {
 			missing = append(missing, id)
 		}
 	}
-	if len(missing) > 0 || r.members().Index == 0 {
+	if q.doubted = false; len(missing) == 0 && r.inRecovery() {
+		missing, q.doubted = r.doubters()
+	}
+	if len(missing) > 0 || q.doubted || r.members().Index == 0 {
 		if r.inRecovery() {
 			r.publishStanding(missing)
 		}
@@ -178,6 +188,25 @@ func (r *replica) review() {
 	}
 }
 
+// doubters reports whether a lone voter must wait for other nodes than its group's, and for which. Its image may be from
+// before the group grew, and then no replica that it knows of can say so.
+func (r *replica) doubters() (silent []ReplicaID, doubted bool) {
+	if voters := r.voters(); len(voters) != 1 || voters[0] != r.id {
+		return nil, false
+	}
+	current, peers := r.host.config.Directory.Current()
+	if current {
+		// The directory may have heard of other voters just now.
+		return nil, len(r.voters()) > 1
+	}
+	for _, peer := range peers {
+		if !r.inquiry.givenUp[peer] {
+			silent = append(silent, NewReplicaID(peer, 0))
+		}
+	}
+	return silent, len(silent) > 0 || len(peers) == 0
+}
+
 // summarise passes over the log of a replica that cannot campaign, since nobody could reach a floor that it alone holds.
 // It cannot do so if that replica and this one may have been a majority by themselves. Any number of voters may have
 // stopped, so these are passed over only if a majority besides them and this one has answered.
@@ -190,7 +219,7 @@ func (r *replica) summarise(witnesses []ReplicaID) summary {
 	}
 	for _, id := range witnesses {
 		a := r.inquiry.answers[id]
-		counts := a.MayLead || len(voters) <= 3 && slices.Contains(voters, id) || a.Stopped && leaders <= len(voters)/2
+		counts := a.MayLead || len(voters) <= 3 && slices.Contains(voters, id) && !neverCounted(id, a) || a.Stopped && leaders <= len(voters)/2
 		if last := (position{a.LastTerm, a.LastIndex}); counts && s.newest.before(last) {
 			s.newest, s.holder = last, id
 		}
@@ -200,12 +229,15 @@ func (r *replica) summarise(witnesses []ReplicaID) summary {
 
 // hearProbe answers even in recovery, or voters that crash together would wait for each other. The last entry
 // need not be synced: a leader sends entries, and may have them acknowledged, before its own disk has them.
-func (r *replica) hearProbe(from ReplicaID, probe *consensuspb.Probe) {
+func (r *replica) hearProbe(m *consensuspb.Message) {
+	from, probe := ReplicaID(m.From), m.Probe
 	r.learnMembers(probe.Members)
-	r.host.loop.answer(r.group, r.id, from, &consensuspb.Answer{
+	answer := r.answer(from, &consensuspb.Answer{
 		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last,
 		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(),
 	})
+	r.lend(m, answer)
+	r.host.loop.enqueue(answer, nil)
 	if probe.Plea && r.leads() {
 		r.vouch(from, probe.Nonce)
 	}
@@ -224,14 +256,14 @@ func (r *replica) vouch(to ReplicaID, nonce uint64) {
 	p := &proposal{replica: r, kind: raftpb.EntryNormal, deadline: time.Now().Add(answerWait)}
 	p.done = func(_ any, err error) {
 		if delete(r.pleas, to); err == nil {
-			r.host.loop.answer(r.group, r.id, to, &consensuspb.Answer{
+			r.host.loop.enqueue(r.answer(to, &consensuspb.Answer{
 				Nonce: nonce, Term: r.term, LastTerm: p.term, LastIndex: p.index, Vouches: true, Members: r.members(),
-			})
+			}), nil)
 		}
 	}
 	p.arrive()
 }
 
-func (l *loop) answer(group uint64, from, to ReplicaID, a *consensuspb.Answer) {
-	l.enqueue(&consensuspb.Message{Group: group, From: uint64(from), To: uint64(to), Answer: a}, nil)
+func (r *replica) answer(to ReplicaID, a *consensuspb.Answer) *consensuspb.Message {
+	return &consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Answer: a, Starts: r.host.startsOf(r.seen)}
 }
