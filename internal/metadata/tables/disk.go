@@ -171,6 +171,24 @@ func (d *disk) Remove(name string) error {
 	return d.FS.Remove(name)
 }
 
+// Rename and List come at the end of Pebble's opening, when a compaction may be under way. An opening that fails there
+// frees what that compaction uses, which ends the process. So Pebble is not told, and Open reports the failure.
+func (d *disk) Rename(from, to string) error {
+	if err := d.attempt(to, func() error { return d.FS.Rename(from, to) }); err != nil {
+		d.fail(fmt.Errorf("rename %s: %w", from, err))
+	}
+	return nil
+}
+
+// List implements vfs.FS. See Rename.
+func (d *disk) List(dir string) ([]string, error) {
+	names, err := d.FS.List(dir)
+	if err != nil {
+		d.fail(fmt.Errorf("list %s: %w", dir, err))
+	}
+	return names, nil
+}
+
 // Unwrap implements vfs.FS.
 func (d *disk) Unwrap() vfs.FS { return d.FS }
 
@@ -238,6 +256,15 @@ func (f *file) writeAll(p []byte) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+// Close may be the first to report a write that failed.
+func (f *file) Close() error {
+	err := f.File.Close()
+	if isTable(f.name) {
+		return err
+	}
+	return f.settle("close", func() error { return err })
 }
 
 func (f *file) Sync() error { return f.sync(f.File.Sync) }

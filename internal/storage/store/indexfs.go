@@ -121,6 +121,17 @@ func (x *indexFS) Remove(name string) error {
 	return x.FS.Remove(name)
 }
 
+// Rename and List come at the end of Pebble's opening, when a compaction may be under way. An opening that fails there
+// frees what that compaction uses, which ends the process.
+func (x *indexFS) Rename(from, to string) error {
+	return x.told(to, x.write(func() error { return x.FS.Rename(from, to) }))
+}
+
+func (x *indexFS) List(dir string) ([]string, error) {
+	names, err := x.FS.List(dir)
+	return names, x.told(dir, err)
+}
+
 func (x *indexFS) Unwrap() vfs.FS { return x.FS }
 
 type indexFile struct {
@@ -146,6 +157,8 @@ func (f indexFile) Write(p []byte) (written int, err error) {
 
 func (f indexFile) Sync() error     { return f.sync(f.File.Sync) }
 func (f indexFile) SyncData() error { return f.sync(f.File.SyncData) }
+
+func (f indexFile) Close() error { return f.fs.told(f.name, f.File.Close()) }
 
 func (f indexFile) sync(sync func() error) error {
 	return f.fs.told(f.name, f.fs.disk.sync(sync))
