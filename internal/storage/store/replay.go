@@ -102,8 +102,11 @@ func (d *disk) applyReplayed(e *edit, next entry, record []byte) error {
 		return err
 	}
 	if found && before.kind == kindBytes && next.kind == kindBytes && !d.accounts.account(before.at.segment).missing {
-		if next.unsound || d.holdsSame(before, record[headerBytes:next.recordBytes()]) {
+		if next.unsound {
 			return nil
+		}
+		if same, err := d.holdsSame(before, record[headerBytes:next.recordBytes()]); same || transient(err) {
+			return err
 		}
 	}
 	if next.unsound {
@@ -116,15 +119,16 @@ func (d *disk) applyReplayed(e *edit, next entry, record []byte) error {
 }
 
 // holdsSame reports whether the record at p can be read, and has that body.
-func (d *disk) holdsSame(p place, body []byte) bool {
+func (d *disk) holdsSame(p place, body []byte) (bool, error) {
 	file, err := d.fs.Open(d.segmentPath(p.at.segment))
 	if err != nil {
-		return false
+		return false, err
 	}
 	sh := shard{file: file, offset: int64(p.at.offset), disk: d}
 	defer sh.close()
 	held := make([]byte, p.recordBytes()-headerBytes)
-	return sh.read(held, headerBytes) == nil && bytes.Equal(held, body)
+	err = sh.read(held, headerBytes)
+	return err == nil && bytes.Equal(held, body), err
 }
 
 // adoptLarge puts back into the index the large shards whose records the log has lost, which it may do without a trace.

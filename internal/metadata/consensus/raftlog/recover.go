@@ -116,6 +116,7 @@ func (l *Log) adoptSpare(path string) error {
 type replayed struct {
 	data          []byte
 	end           int64 // of the last whole frame, not counting a seal
+	synced        int64 // how much that frame knew to be durable
 	previousBytes int64
 	sealed        bool
 }
@@ -146,7 +147,7 @@ func (l *Log) replay(number uint64, buffer []byte) (r replayed, err error) {
 				return r, err
 			}
 		}
-		l.tail.floor = h.floor
+		l.tail.floor, r.synced = h.floor, min(h.synced, r.end)
 		r.end += frameHeaderBytes + h.bodyBytes
 	}
 	return r, nil
@@ -189,7 +190,11 @@ func (l *Log) dropTornTail(r replayed) error {
 	if err := writeZeros(s.file, r.end, staleEnd); err != nil {
 		return err
 	}
-	// What a killed process wrote may be only in memory yet, and from here on it counts as durable.
+	// What the last process wrote may be only in memory yet, and from here on it counts as durable. A sync alone would
+	// not make it so: one that has failed leaves the pages readable and marks them clean.
+	if _, err := s.file.WriteAt(r.data[r.synced:r.end], r.synced); err != nil {
+		return err
+	}
 	l.tail.end = r.end
 	if err := l.sync(); err != nil {
 		return err
