@@ -45,6 +45,18 @@ func Blame(err error) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
+// blameLasting is Blame for a check of a whole file. One that the disk twice fails to read has a bad sector, which is damage too.
+func blameLasting(check func() error) error {
+	err := check()
+	if errors.Is(err, syscall.EIO) {
+		time.Sleep(retryPause)
+		if err = check(); errors.Is(err, syscall.EIO) {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
+	return Blame(err)
+}
+
 // report tells the owner of a damaged file whose keys lie between the two.
 func (d *disk) report(path string, first, last []byte, err error) {
 	damage := Damage{Group: soleGroup(first, last), Path: path, Err: fmt.Errorf("%s: %w", path, Blame(err))}
@@ -112,7 +124,7 @@ func (db *DB) Scrub(pace func(bytes int64) error) error {
 		return err
 	}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
-		err := Blame(db.scrubTable(path, pace))
+		err := blameLasting(func() error { return db.scrubTable(path, pace) })
 		if !errors.Is(err, ErrDamaged) {
 			if err != nil {
 				return err
@@ -183,7 +195,7 @@ func (db *DB) scrubManifest() error {
 	if want == nil {
 		return nil
 	}
-	err := Blame(want.check(db.disk.FS))
+	err := blameLasting(func() error { return want.check(db.disk.FS) })
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}

@@ -27,6 +27,8 @@ type indexFS struct {
 	// patient is false while Pebble opens, since a start should fail and not hang.
 	patient atomic.Bool
 	stop    chan struct{}
+	// unread is the last read of a table that failed.
+	unread atomic.Pointer[extent]
 }
 
 func newIndexFS(d *disk) *indexFS {

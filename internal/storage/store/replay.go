@@ -210,6 +210,11 @@ func (d *disk) readSegment(from position, buffer []byte) (data []byte, err error
 	length := int(max(0, min(info.Size(), maxSegmentBytes)-int64(from.offset)))
 	data = slices.Grow(buffer[:0], length)[:length]
 	_, err = io.ReadFull(io.NewSectionReader(file, int64(from.offset), int64(length)), data)
+	if unreadable(err) {
+		d.log.Warn("a part of a segment cannot be read", "path", d.segmentPath(from.segment), "error", err)
+		d.faults.noteLoss()
+		err = readAround(file, data, int64(from.offset))
+	}
 	return data, err
 }
 

@@ -74,7 +74,7 @@ func (t *tidier) rewrite(ctx context.Context, id segmentID) error {
 	if err := t.copyAll(ctx, file, entries); err != nil || t.disk.accounts.liveBytes(id) == 0 {
 		return err
 	}
-	// A damaged header has hidden some records. Their rows still lead to whatever is left of them.
+	// A header that is damaged or cannot be read has hidden some records. Their rows still lead to what is left of them.
 	entries = entries[:0]
 	err = t.index.walk(block.ShardName{}, func(name block.ShardName, p place) bool {
 		if p.at.segment == id {
@@ -100,7 +100,7 @@ func (t *tidier) liveRecords(file vfs.File, id segmentID) (live []entry, err err
 	b := make([]byte, headerBytes)
 	for at := (position{segment: id}); at.offset < maxSegmentBytes; slice.GiveWay() {
 		n, err := file.ReadAt(b, int64(at.offset))
-		if err != nil && !errors.Is(err, io.EOF) {
+		if transient(err) {
 			return nil, err
 		}
 		h, understood := parseHeader(b)

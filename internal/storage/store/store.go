@@ -124,6 +124,9 @@ func open(d *disk) (*Store, error) {
 		fresh:         map[block.ShardName]int{},
 	}
 	if err := s.recover(); err != nil {
+		if s.index != nil {
+			s.index.recheck(s.index.fs.unread.Swap(nil))
+		}
 		return nil, fmt.Errorf("open the store in %s: %w", d.dir, errors.Join(err, s.release()))
 	}
 	for range readerCount {

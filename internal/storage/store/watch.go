@@ -53,11 +53,12 @@ func (d *disk) checkAlive() error {
 }
 
 // Watch finds out, until ctx ends, whether the disk has died. A failed write or sync tells that by itself; but a store
-// may have nothing to write, or be unable to so much as open a file.
+// may have nothing to write, or be unable to so much as open a file. On a disk that works it looks for bad sectors of the index.
 func (s *Store) Watch(ctx context.Context) {
 	ticker := time.NewTicker(probeEvery)
 	defer ticker.Stop()
 	for failures := 0; !s.disk.dead.Load(); {
+		unread := s.index.fs.unread.Swap(nil)
 		select {
 		case <-ctx.Done():
 			return
@@ -66,6 +67,7 @@ func (s *Store) Watch(ctx context.Context) {
 		switch err := s.disk.probe(); {
 		case err == nil:
 			failures = 0
+			s.index.recheck(unread)
 		case !transient(err):
 			if failures++; failures == deadlyProbes {
 				s.disk.fail(err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 )
 
 // Position is a place in the log. The log's end never goes back.
@@ -49,7 +50,8 @@ func (l *Log) Scrub(pace func(bytes int64) error) (damaged uint64, err error) {
 		if oldest, _ := l.Span(); err == nil || s.number < oldest {
 			continue // Its file may have been used again meanwhile.
 		}
-		if !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		// Retiring loses nothing, so a read that fails need not be shown to be a bad sector.
+		if !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 			return 0, err
 		}
 		l.config.Log.Error("a segment of the Raft log is damaged", "segment", s.number, "error", err)

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+)
+
+func TestAnIndexWithABadSectorIsRebuilt(t *testing.T) {
+	t.Parallel()
+	r, table := flushed(t, newFaultFS())
+	disk := &disktest.BadSector{FS: r.config.FS}
+	r.config.FS = disk
+	r = r.restart()
+	disk.Spoil(table, 10_000)
+	if len(r.unavailable()) == 0 {
+		t.Fatal("no lookup met the sector")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	go r.store.Watch(ctx)
+	if err := r.store.AwaitDamage(ctx); !errors.Is(err, ErrReopen) {
+		t.Fatalf("shards cannot be found, and the store has the error %v", r.store.Err())
+	}
+	cancel()
+	disk.Spoil("", 0) // The new index may have a table of the same name.
+	r.restart().wantWholeIndex()
+}
+
+func TestAnIndexIsKeptIfItsErrorPasses(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r, _ := flushed(t, fs)
+	r = r.restart()
+	fs.before(failing("read", indexDir, syscall.EIO))
+	if len(r.unavailable()) == 0 {
+		t.Fatal("no lookup went to the disk")
+	}
+	fs.before(nil)
+	r.watch(t)
+	r.wantWholeIndex()
+}
+
+func TestABadSectorThatAStartMeetsInTheIndexHasItRebuilt(t *testing.T) {
+	t.Parallel()
+	r, table := flushed(t, newFaultFS())
+	// Replaying these looks into every block of the table.
+	for serial := range indexedShards {
+		must(t, r.put(indexedShards+1+serial, 100))
+	}
+	must(t, r.put(2*indexedShards+1, large))
+	disk := &disktest.BadSector{FS: r.config.FS}
+	disk.Spoil(table, 10_000)
+	r.config.FS = disk
+	r = r.restart()
+	disk.Spoil("", 0)
+	if r.wantWholeIndex(); r.store.Losses() == 0 {
+		t.Error("the index was not rebuilt")
+	}
+}
+
+func TestABadSectorInTheLogCostsItsShardAndNotTheStart(t *testing.T) {
+	t.Parallel()
+	disk := &disktest.BadSector{FS: vfs.NewMem()}
+	r := newRig(t, disk)
+	for serial := range 3 {
+		must(t, r.put(serial, small))
+	}
+	segment, _, data := r.locate(1)
+	disk.Spoil(segment, int64(data+small/2))
+	r = r.restart()
+	r.readAll([]int{0, 2}, small)
+	if r.wantFaults(1); r.store.Losses() == 0 {
+		t.Error("the store does not own up")
+	}
+}
+
+func TestASegmentWithABadSectorIsGivenBackOnceItsShardIsErased(t *testing.T) {
+	t.Parallel()
+	disk := &disktest.BadSector{FS: vfs.NewMem()}
+	r := newRig(t, disk)
+	for serial := range 3 {
+		must(t, r.put(serial, small))
+	}
+	segment, record, _ := r.locate(1)
+	disk.Spoil(segment, int64(record))
+	bad := []block.ShardName{nameOf(1)}
+	must(t, r.store.Trash(bad))
+	_, err := r.store.Purge(bad)
+	must(t, errors.Join(err, r.tidy()))
+	if _, err := disk.Stat(segment); err == nil {
+		t.Error("the segment is still there")
+	}
+	r.readAll([]int{0, 2}, small)
+}
+
+// Were it to go on, the segments would count as dead, and be removed once the disk worked again.
+func TestAStartThatCanReadNothingOfItsLogFailsAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r := newRig(t, fs)
+	must(t, errors.Join(r.put(1, small), r.store.Close()))
+	fs.before(failing("read", segmentSuffix, syscall.EIO))
+	if _, err := Open(r.config); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the start gave %v", err)
+	}
+	fs.before(nil)
+	must(t, openRig(t, r.config).read(1, small))
+}
