@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
@@ -18,18 +19,89 @@ const (
 	MaxAsked = 4096
 )
 
-// lacks reports whether a Get would find no shard. One in the trash still reads, and so is not lacking.
-// It reads none of the shard's bytes: that is scrubbing's work.
+// lacks reports whether a shard is gone from the disk. One in the trash still reads, and so is not lacking.
 func (s *Store) lacks(f *finder, name block.ShardName) (bool, error) {
 	p, found, err := f.find(name)
 	if err != nil {
 		return false, err
 	}
 	if !found {
-		p = place{kind: kindFile} // A large shard outlives the loss of its row.
+		p = place{kind: kindFile, size: unknownSize} // A large shard outlives the loss of its row.
 	}
-	present, err := s.has(name, p)
+	present, err := s.sees(name, p)
 	return err == nil && !present, err
+}
+
+// sees is has for those who will count on the shard, and so goes by the disk and not by memory. What it misses is a fault.
+func (s *Store) sees(name block.ShardName, p place) (bool, error) {
+	for {
+		putting := s.claimed(name) // A large shard gets its row before its file.
+		present, err := s.disk.holds(name, p)
+		if present {
+			present, err = s.glance(name, p)
+		}
+		if present || err != nil {
+			return present, err
+		}
+		again, found, err := s.index.find(name)
+		if !found || err != nil {
+			return false, err
+		}
+		if again.at != p.at || again.size != p.size {
+			p = again
+			continue
+		}
+		// A segment that is missing was purged before the last start, or its loss is known.
+		if !putting && again.trashed == 0 && (p.kind == kindFile || !s.disk.accounts.account(p.at.segment).missing) {
+			s.noteUnsound(name, p)
+		}
+		return false, nil
+	}
+}
+
+// glance reports whether a record has its whole length, its header and a sound first piece. That is one read, and finds
+// a file that is gone, cut, zeros or older than the index. Rot further on is for scrubbing to find.
+func (s *Store) glance(name block.ShardName, p place) (bool, error) {
+	err := s.readFront(name, p)
+	if errors.Is(err, fs.ErrNotExist) || errs.Is(err, errs.NotFound) || errs.Is(err, errs.Damaged) {
+		return false, s.disk.checkMounted()
+	}
+	return err == nil, err
+}
+
+func (s *Store) readFront(name block.ShardName, p place) (err error) {
+	if p.size == unknownSize {
+		if p.size, err = s.disk.sizeOfLarge(name); err != nil {
+			return err
+		}
+	}
+	files := openSegments{disk: s.disk}
+	defer files.close()
+	sh, err := files.open(name, p)
+	if err != nil {
+		return err
+	}
+	info, err := sh.file.Stat()
+	if err != nil {
+		return err
+	}
+	if p.kind == kindFile {
+		p.at = position{}
+	}
+	chunk, _ := s.chunks.Get().(*[chunkBytes]byte)
+	defer s.chunks.Put(chunk)
+	start := headerBytes + sumsBytes(p.size)
+	end := start + min(p.size, pieceBytes)
+	front := slices.Grow(chunk[:0], end)[:end]
+	if err := sh.read(front, 0); err != nil {
+		return err
+	}
+	h, _ := parseHeader(front)
+	c := newChecker(name, p.size, 0, front[headerBytes:start])
+	if info.Size() < sh.offset+int64(start+p.size) || !hasHeader(front, p.at) || h.size != p.size || !c.check(front[start:]) {
+		return errs.New(errs.Damaged, "shard %v is corrupt", name)
+	}
+	return nil
 }
 
 // has is holds for a row that may be out of date, since its record may have moved after it was read.
@@ -74,7 +146,8 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 	})
 }
 
-// Lacks returns those of some names, encoded end to end, that a store has no shard for. An error says nothing of any.
+// Lacks returns those of some names, encoded end to end, that a store has no shard for, or one that is cut or begins unsoundly.
+// An error says nothing of any.
 func (c *Client) Lacks(ctx context.Context, on transport.Peer, names []byte) ([]byte, error) {
 	response, err := c.net.Call(ctx, on, transport.Calls, kindLacks, &storepb.Lacks{Format: wireFormat, Names: names})
 	if err != nil {

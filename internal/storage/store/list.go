@@ -26,8 +26,12 @@ type Shard struct {
 }
 
 // List returns shards in order of name, from `from` inclusive, and fewer than limit only if there are no more.
-// It leaves out those whose files are gone.
+// It leaves out those whose files are known to be gone, and reads none: what is damaged must be collected too.
 func (s *Store) List(from block.ShardName, limit int) ([]Shard, error) {
+	return s.list(from, limit, s.has)
+}
+
+func (s *Store) list(from block.ShardName, limit int, has func(block.ShardName, place) (bool, error)) ([]Shard, error) {
 	if limit <= 0 {
 		return nil, nil
 	}
@@ -40,7 +44,7 @@ func (s *Store) List(from block.ShardName, limit int) ([]Shard, error) {
 	var failure error
 	err := s.index.walk(from, func(name block.ShardName, p place) bool {
 		var present bool
-		if present, failure = s.has(name, p); present {
+		if present, failure = has(name, p); present {
 			shards = append(shards, Shard{name, int64(p.size), p.trashed != 0})
 		} else if p.kind == kindFile && len(hollow) < listPageShards {
 			hollow = append(hollow, name)
@@ -66,7 +70,7 @@ func (d *disk) holds(name block.ShardName, p place) (bool, error) {
 	}
 	_, err := d.fs.Stat(d.largePath(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return false, d.checkMounted()
 	}
 	return err == nil, err
 }
@@ -116,7 +120,7 @@ func (s *Store) serveList(_ transport.Peer, request []byte, reply transport.Repl
 		}
 		var shards []Shard
 		if err == nil {
-			shards, err = s.List(from, int(list.Limit))
+			shards, err = s.list(from, int(list.Limit), s.sees)
 		}
 		if err != nil {
 			reply(nil, err)
@@ -131,7 +135,7 @@ func (s *Store) serveList(_ transport.Peer, request []byte, reply transport.Repl
 	})
 }
 
-// List is Store.List on another node.
+// List is Store.List on another node, which also leaves out the shards that Lacks would name.
 func (c *Client) List(ctx context.Context, on transport.Peer, from block.ShardName, limit int) ([]Shard, error) {
 	var shards []Shard
 	for len(shards) < limit {

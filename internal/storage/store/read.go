@@ -113,7 +113,7 @@ func (sh *shard) read(b []byte, offset int) error {
 	case errors.Is(err, io.EOF):
 		return errs.New(errs.Damaged, "the file of shard %v is cut short", sh.name)
 	case errors.Is(sh.disk.suspect(err), syscall.EIO):
-		return errs.New(errs.Damaged, "the disk cannot read shard %v: %v", sh.name, err)
+		return sh.disk.verdict(errs.New(errs.Damaged, "the disk cannot read shard %v: %v", sh.name, err))
 	}
 	return err
 }

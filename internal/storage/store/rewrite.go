@@ -60,6 +60,9 @@ func (t *tidier) rewrite(ctx context.Context, id segmentID) error {
 	t.appender.inTurn(func(tail *tail) { tail.leave(id) })
 	file, err := t.disk.fs.Open(t.disk.segmentPath(id))
 	if errors.Is(err, fs.ErrNotExist) {
+		if err := t.disk.checkMounted(); err != nil {
+			return err
+		}
 		t.disk.faults.noteLoss()
 		t.disk.accounts.change(id, func(a *account) { a.missing, a.fileBytes = true, 0 })
 		return nil

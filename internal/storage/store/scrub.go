@@ -162,19 +162,23 @@ func (s *Store) scrub(name block.ShardName) {
 			return // Either it was purged before the last start, or the loss of its segment is known.
 		}
 		err = s.verify(name, p)
-		// The shards of a dead disk count as missing already, and may be sound when it is back.
-		if err == nil || transient(err) || s.Dead() {
+		// The shards of a disk that is dead or away count as missing for that, and may be sound when it is back.
+		if err == nil || transient(err) || s.disk.checkMounted() != nil {
 			return
 		}
 		if again, _, _ := s.index.find(name); again != p {
 			continue
 		}
-		s.disk.faults.note(name)
-		if p.kind == kindBytes {
-			// If its file is gone, so would be whatever else was written to it.
-			s.appender.inTurn(func(t *tail) { t.leave(p.at.segment) })
-		}
+		s.noteUnsound(name, p)
 		return
+	}
+}
+
+func (s *Store) noteUnsound(name block.ShardName, p place) {
+	s.disk.faults.note(name)
+	if p.kind == kindBytes && s.disk.accounts.account(p.at.segment).open {
+		// If its file is gone, so would be whatever else was written to it.
+		s.appender.inTurn(func(t *tail) { t.leave(p.at.segment) })
 	}
 }
 

@@ -215,7 +215,7 @@ func (s *Store) beginGet(request []byte, maxBytes uint32) (sh *shard, p *storepb
 		return nil, nil, 0, 0, errs.New(errs.Invalid, "%d bytes are too many to ask for in this way", get.Length)
 	}
 	if sh, err = s.openShard(name); err != nil {
-		return nil, nil, 0, 0, err
+		return nil, nil, 0, 0, s.disk.verdict(err)
 	}
 	p = &storepb.Pieces{Format: wireFormat, Size: uint32(sh.size)}
 	if p.Sums, start, end, err = sh.readSums(int(get.Offset), int(get.Length)); err != nil {

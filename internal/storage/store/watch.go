@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -50,6 +51,25 @@ func (d *disk) checkAlive() error {
 		return errs.New(errs.Unavailable, "the store's disk has failed, so it cannot tell which shards it has")
 	}
 	return nil
+}
+
+// checkMounted comes before a shard is called absent or damaged. Every file is gone from a volume that is only away.
+func (d *disk) checkMounted() error {
+	if err := d.checkAlive(); err != nil {
+		return err
+	}
+	if _, err := d.fs.Stat(d.path(segmentsDir)); err != nil {
+		return errs.New(errs.Unavailable, "the store cannot reach its files; is its volume mounted? %v", err)
+	}
+	return nil
+}
+
+// verdict returns an error of a read, unless it speaks against the shard and the whole disk may be the cause.
+func (d *disk) verdict(err error) error {
+	if errs.Is(err, errs.NotFound) || errs.Is(err, errs.Damaged) {
+		return cmp.Or(d.checkMounted(), err)
+	}
+	return err
 }
 
 // Watch finds out, until ctx ends, whether the disk has died. A failed write or sync tells that by itself; but a store
