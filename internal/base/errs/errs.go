@@ -5,6 +5,7 @@ package errs
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -74,4 +75,9 @@ func Copy(err error) error {
 		return nil
 	}
 	return From(err, Unavailable).CloneVT()
+}
+
+// OutOfFiles reports whether an error is a lack of file descriptors. That passes, and says nothing of a disk or its room.
+func OutOfFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 const (
@@ -131,6 +133,17 @@ func (d *disk) attempt(name string, step func() error) error {
 	}
 }
 
+// patiently opens a file, and waits out a lack of file descriptors: a read or a write that fails stops replicas for good.
+func (d *disk) patiently(open func() (vfs.File, error)) (vfs.File, error) {
+	for {
+		f, err := open()
+		if !errs.OutOfFiles(err) || !d.opened.Load() || d.closing.Load() || d.failure() != nil {
+			return f, err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
 // Create implements vfs.FS.
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if d.failure() != nil && !d.opened.Load() {
@@ -138,7 +151,7 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	}
 	f := &file{disk: d, name: name, background: category != vfs.WriteCategoryUnspecified}
 	err := d.attempt(name, func() (err error) {
-		f.File, err = d.FS.Create(name, category)
+		f.File, err = d.patiently(func() (vfs.File, error) { return d.FS.Create(name, category) })
 		return err
 	})
 	if err != nil && isTable(name) {
@@ -156,7 +169,7 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 
 // OpenDir implements vfs.FS.
 func (d *disk) OpenDir(name string) (vfs.File, error) {
-	dir, err := d.FS.OpenDir(name)
+	dir, err := d.patiently(func() (vfs.File, error) { return d.FS.OpenDir(name) })
 	if err != nil {
 		return nil, err
 	}

@@ -224,7 +224,7 @@ func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 			return f, nil
 		}
 	}
-	f, err := d.FS.Open(name, options...)
+	f, err := d.patiently(func() (vfs.File, error) { return d.FS.Open(name, options...) })
 	if err != nil || !isTable(name) {
 		return f, err
 	}

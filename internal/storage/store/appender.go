@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -187,11 +188,15 @@ func (a *appender) write(batch []*pending) (int, error) {
 	if !onlyCopies {
 		a.tail.prepare()
 	}
-	if err := a.index.add(a.entries, a.tail.end, applyWritten); err != nil {
-		a.disk.fail(err) // a later checkpoint would pass these records by
-		return len(a.entries), err
+	// A copy looks its original up, for which a table may have to be opened.
+	err := a.index.add(a.entries, a.tail.end, applyWritten)
+	for transient(err) && a.index.fs.wait(time.After(roomPoll)) {
+		err = a.index.add(a.entries, a.tail.end, applyWritten)
 	}
-	return len(a.entries), nil
+	if err != nil {
+		a.disk.fail(err) // a later checkpoint would pass these records by
+	}
+	return len(a.entries), err
 }
 
 // applyWritten points a row to a record that has just been synced. A copy takes over the row of its original

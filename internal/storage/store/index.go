@@ -94,7 +94,7 @@ func openIndex(d *disk) (*index, error) {
 	dir := d.path(indexDir)
 	if _, err := d.fs.Stat(d.path(indexDir, damagedMark)); err != nil {
 		x, err := tryIndex(d)
-		if err == nil || outOfSpace(err) || d.failure() != nil {
+		if err == nil || transient(err) || d.failure() != nil {
 			return x, err
 		}
 		d.log.Warn("could not open the index of shards", "dir", dir, "error", err)
@@ -266,10 +266,16 @@ func (f *finder) close() {
 func (f *finder) find(name block.ShardName) (p place, found bool, err error) {
 	f.key = name.Append(append(f.key[:0], shardKeys...))
 	if p, found, err = f.row(f.key); f.index.checked(err) != nil {
-		return p, false, errs.New(errs.Unavailable, "the store cannot read its index: %v", err)
+		return p, false, lookupError{errs.New(errs.Unavailable, "the store cannot read its index: %v", err), err}
 	}
 	return p, found, nil
 }
+
+// lookupError has a code, and keeps its cause for those who ask whether it will pass.
+type lookupError struct{ coded, cause error }
+
+func (e lookupError) Error() string   { return e.coded.Error() }
+func (e lookupError) Unwrap() []error { return []error{e.coded, e.cause} }
 
 func (f *finder) row(key []byte) (place, bool, error) {
 	if f.rows == nil && f.err == nil {

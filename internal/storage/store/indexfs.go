@@ -16,7 +16,7 @@ const roomPoll = 100 * time.Millisecond
 
 // indexFS stands between Pebble and the disk. Left to itself, Pebble repeats a failed flush at once and for
 // ever, failed syncs included, and ends the process if it cannot write its manifest. Here a write that finds
-// no room waits for some, and any other failure takes the disk out of use, after which Pebble's background
+// no room or no file descriptor waits, and any other failure takes the disk out of use, after which Pebble's background
 // work waits until the index is closed. Lookups go on throughout.
 //
 // Pebble hears only of the failures of tables. It changes its picture of level 0 before it writes the manifest,
@@ -35,18 +35,21 @@ func newIndexFS(d *disk) *indexFS {
 	return &indexFS{FS: d.fs, disk: d, stop: make(chan struct{})}
 }
 
-// write runs a step that changes the disk, again and again while there is no room for it.
+// write runs a step that changes the disk, again and again while there is no room or no file descriptor for it.
 func (x *indexFS) write(step func() error) error {
 	if err := x.disk.failure(); err != nil {
 		x.wait(nil)
 		return err
 	}
 	err := step()
-	if outOfSpace(err) {
-		x.disk.starved.Add(1)
-		defer x.disk.starved.Add(-1)
-		for outOfSpace(err) && x.wait(time.After(roomPoll)) {
-			err = step()
+	for starved := false; transient(err); err = step() {
+		if outOfSpace(err) && !starved {
+			starved = true
+			x.disk.starved.Add(1)
+			defer x.disk.starved.Add(-1)
+		}
+		if !x.wait(time.After(roomPoll)) {
+			break
 		}
 	}
 	if err != nil && x.patient.Load() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -79,7 +80,9 @@ func (l *Log) spareLoop() {
 		if l.spares.count() > 0 {
 			l.spares.full.Store(false)
 		} else if again, err := l.makeSpare(); again {
-			if !l.spares.full.Swap(true) {
+			if errs.OutOfFiles(err) {
+				l.config.Log.Debug("the Raft log waits for a file descriptor", "error", err)
+			} else if !l.spares.full.Swap(true) {
 				l.config.Log.Warn("the Raft log cannot make its next segment", "error", err)
 			}
 			retry = time.After(roomPause)
@@ -160,7 +163,11 @@ func (l *Log) beginSegment(number uint64, previousBytes int64) error {
 	}
 	frame := append(make([]byte, frameHeaderBytes), header...)
 	frameHeader{salt: s.salt, kind: frameOpen, floor: l.tail.floor}.put(frame)
-	if s.file, err = l.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+	err = l.withRoom(func() (err error) {
+		s.file, err = l.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	if err := l.publish(s, path, frame); err != nil {

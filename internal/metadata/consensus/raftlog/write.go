@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 const (
@@ -179,15 +181,15 @@ func (l *Log) writeFrame(kind frameKind, frame []byte) error {
 	return nil
 }
 
-// withRoom repeats a step for as long as it finds the disk full. It is not for syncs.
+// withRoom repeats a step for as long as it finds the disk full, or no file descriptor. It is not for syncs.
 func (l *Log) withRoom(step func() error) error {
 	defer l.tail.full.Store(false)
 	for {
 		err := step()
-		if !vfs.IsNoSpaceError(err) {
+		if !vfs.IsNoSpaceError(err) && !errs.OutOfFiles(err) {
 			return err
 		}
-		l.tail.full.Store(true)
+		l.tail.full.Store(vfs.IsNoSpaceError(err))
 		select {
 		case <-time.After(roomPause):
 		case <-l.closing:
