@@ -3,24 +3,20 @@ package store
 import (
 	"errors"
 	"strings"
-	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble begins a compaction that is due while it is still opening. If the opening then fails, it takes its file cache
-// from under the compaction, which ends the process. So damage that the compaction meets must not fail the opening.
-func TestAnIndexThatIsDamagedAndDueForCompactionIsRebuiltWithoutEndingTheProcess(t *testing.T) {
-	t.Parallel()
-	fs := newFaultFS()
+// dueForCompaction returns a closed store with shard 1, as a node leaves it that ends between a flush and the compaction that follows.
+// Pebble begins that while it is still opening. If the opening then fails, it takes its file cache from under the compaction, which ends the process.
+func dueForCompaction(t *testing.T, fs *faultFS) *rig {
 	r := newRig(t, fs)
 	must(t, r.put(1, small))
 	options := r.store.index.options()
 	must(t, r.store.Close())
-
-	// This is what a node leaves behind if it ends between a flush and the compaction that follows it.
 	options.FS, options.EventListener, options.DisableAutomaticCompactions = fs, nil, true
 	db, err := pebble.Open(r.store.disk.path(indexDir), options)
 	must(t, err)
@@ -28,27 +24,18 @@ func TestAnIndexThatIsDamagedAndDueForCompactionIsRebuiltWithoutEndingTheProcess
 		must(t, errors.Join(db.Set([]byte("z"), nil, pebble.NoSync), db.Flush()))
 	}
 	must(t, db.Close())
-	for _, name := range r.list(indexDir) {
-		if strings.HasSuffix(name, ".sst") {
-			r.flip(r.store.disk.path(indexDir, name), 3)
-		}
-	}
+	return r
+}
 
-	// The compaction needs Pebble's lock to tell of the damage, but its read does not.
-	d := newDisk(r.config)
-	var met atomic.Bool
-	fs.before(func(o op) error {
-		if o.is("create", ".log") {
-			eventually(t, "the compaction meets the damage", func() bool { return d.failure() != nil })
-			met.Store(true)
-		}
-		return nil
-	})
-	x := &index{disk: d, fs: newIndexFS(d), broken: make(chan struct{})}
-	if x.db, err = pebble.Open(d.path(indexDir), x.options()); err != nil || !met.Load() {
-		t.Fatalf("Pebble's opening ends with %v, beside a compaction: %v", err, met.Load())
+// Damage that the compaction meets fails the disk just as this error does, but only if it wins a race.
+func TestAStartThatFailsBesideACompactionDoesNotEndTheProcess(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r := dueForCompaction(t, fs)
+	fs.before(failing("create", ".log", syscall.EIO))
+	if _, err := Open(r.config); err == nil || !strings.Contains(err.Error(), syscall.EIO.Error()) {
+		t.Fatalf("the start gave %v", err)
 	}
-	must(t, x.close())
 	fs.before(nil)
 	must(t, openRig(t, r.config).read(1, small))
 }
