@@ -207,7 +207,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		running.clusterMetrics = newClusterMetrics(fleet)
 	}
 	reporter := newReporter(running)
-	admin.Serve(parts.Net, parts.Host, reporter.report)
+	admin.Serve(parts.Net, parts.Host, func() bool { return n.witness.Doubts(n.store) }, reporter.report)
 	front.open(running)
 	n.served = true
 	n.Log.Info("serving", "name", identity.Node.Name, "address", n.record.Address, "cluster", identity.ClusterId,

@@ -24,8 +24,10 @@ const (
 )
 
 type Replicas struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Its store may lack shards, and the root or the namespaces have not been told yet.
+	StoreInDoubt  bool `protobuf:"varint,85,opt,name=store_in_doubt,json=storeInDoubt,proto3" json:"store_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +67,13 @@ func (x *Replicas) GetReplicas() []*Replica {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Replicas) GetStoreInDoubt() bool {
+	if x != nil {
+		return x.StoreInDoubt
+	}
+	return false
 }
 
 // Replica is one that runs and may vote. One that is stopped or in recovery is left out.
@@ -340,9 +349,10 @@ var File_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\"<\n" +
+	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\"b\n" +
 	"\bReplicas\x120\n" +
-	"\breplicas\x18\x01 \x03(\v2\x14.varve.fleet.ReplicaR\breplicas\"x\n" +
+	"\breplicas\x18\x01 \x03(\v2\x14.varve.fleet.ReplicaR\breplicas\x12$\n" +
+	"\x0estore_in_doubt\x18U \x01(\bR\fstoreInDoubt\"x\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +

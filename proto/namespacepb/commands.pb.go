@@ -2049,6 +2049,7 @@ type Query struct {
 	//	*Query_ListObjects
 	//	*Query_ListParts
 	//	*Query_ListUploads
+	//	*Query_ListHeld
 	Op            isQuery_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2251,6 +2252,15 @@ func (x *Query) GetListUploads() *ListUploads {
 	return nil
 }
 
+func (x *Query) GetListHeld() *ListHeld {
+	if x != nil {
+		if x, ok := x.Op.(*Query_ListHeld); ok {
+			return x.ListHeld
+		}
+	}
+	return nil
+}
+
 type isQuery_Op interface {
 	isQuery_Op()
 }
@@ -2323,6 +2333,10 @@ type Query_ListUploads struct {
 	ListUploads *ListUploads `protobuf:"bytes,32,opt,name=list_uploads,json=listUploads,proto3,oneof"`
 }
 
+type Query_ListHeld struct {
+	ListHeld *ListHeld `protobuf:"bytes,85,opt,name=list_held,json=listHeld,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -2357,6 +2371,123 @@ func (*Query_ListParts) isQuery_Op() {}
 
 func (*Query_ListUploads) isQuery_Op() {}
 
+func (*Query_ListHeld) isQuery_Op() {}
+
+// ListHeld asks for a page of the packs that have a shard on a node. Even a replica in recovery answers it.
+type ListHeld struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHeld) Reset() {
+	*x = ListHeld{}
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHeld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHeld) ProtoMessage() {}
+
+func (x *ListHeld) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
+func (*ListHeld) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListHeld) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ListHeld) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type Held struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are without their blocks.
+	Packs []*blockpb.Pack `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
+	Next  []byte          `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// How far the replica that answered had applied its log.
+	Applied       uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Held) ProtoMessage() {}
+
+func (x *Held) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Held) GetPacks() []*blockpb.Pack {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *Held) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Held) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
 // Locate finds a file, and the places of the blocks that cover a range of it, or of the first of them.
 type Locate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2374,7 +2505,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2517,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2530,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Locate) GetPath() string {
@@ -2458,7 +2589,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2601,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2614,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *List) GetPrefix() string {
@@ -2539,7 +2670,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2682,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2695,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Log) GetPath() string {
@@ -2600,7 +2731,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2743,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2756,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -2666,7 +2797,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2809,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2822,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Find) GetProtection() string {
@@ -2717,7 +2848,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2860,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2873,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -2763,7 +2894,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2906,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2919,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -2819,7 +2950,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2962,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2975,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -2899,7 +3030,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3042,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3055,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -2956,7 +3087,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3099,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3112,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -3031,7 +3162,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3174,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3187,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -3122,7 +3253,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3265,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3278,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -3188,7 +3319,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3331,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3344,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -3267,7 +3398,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3410,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3423,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -3351,7 +3482,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3494,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3507,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -3435,7 +3566,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3578,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3591,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -3499,7 +3630,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3642,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3655,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -3573,7 +3704,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3716,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3729,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -3623,7 +3754,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3766,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3779,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 type ListSnapshots struct {
@@ -3660,7 +3791,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3803,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3816,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -3710,7 +3841,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3853,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3866,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -3785,6 +3916,7 @@ type Answer struct {
 	Recodables  *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
 	Objects     *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
 	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
+	Held        *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
 	Voters        []uint64 `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3793,7 +3925,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3937,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3950,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -3961,6 +4093,13 @@ func (x *Answer) GetWeak() *Weak {
 	return nil
 }
 
+func (x *Answer) GetHeld() *Held {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 func (x *Answer) GetVoters() []uint64 {
 	if x != nil {
 		return x.Voters
@@ -3989,7 +4128,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4140,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4153,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -4114,7 +4253,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4265,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4278,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -4410,7 +4549,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe9\a\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xa3\b\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -4431,8 +4570,16 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\flist_objects\x18\x1e \x01(\v2\x1c.varve.namespace.ListObjectsH\x00R\vlistObjects\x12;\n" +
 	"\n" +
 	"list_parts\x18\x1f \x01(\v2\x1a.varve.namespace.ListPartsH\x00R\tlistParts\x12A\n" +
-	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploadsB\x04\n" +
-	"\x02op\"\xac\x01\n" +
+	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploads\x128\n" +
+	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeldB\x04\n" +
+	"\x02op\"2\n" +
+	"\bListHeld\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\"]\n" +
+	"\x04Held\x12'\n" +
+	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\"\xac\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -4547,7 +4694,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xe3\a\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x8e\b\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -4573,7 +4720,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"recodables\x18\x11 \x01(\v2\x1b.varve.namespace.RecodablesR\n" +
 	"recodables\x122\n" +
 	"\aobjects\x18\x1e \x01(\v2\x18.varve.namespace.ListingR\aobjects\x12)\n" +
-	"\x04weak\x18# \x01(\v2\x15.varve.namespace.WeakR\x04weak\x12\x16\n" +
+	"\x04weak\x18# \x01(\v2\x15.varve.namespace.WeakR\x04weak\x12)\n" +
+	"\x04held\x18U \x01(\v2\x15.varve.namespace.HeldR\x04held\x12\x16\n" +
 	"\x06voters\x18, \x03(\x06R\x06voters\"\xb5\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
@@ -4628,7 +4776,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(*Entry)(nil),                            // 1: varve.namespace.Entry
@@ -4658,75 +4806,77 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Result)(nil),                           // 25: varve.namespace.Result
 	(*Refusal)(nil),                          // 26: varve.namespace.Refusal
 	(*Query)(nil),                            // 27: varve.namespace.Query
-	(*Locate)(nil),                           // 28: varve.namespace.Locate
-	(*List)(nil),                             // 29: varve.namespace.List
-	(*Log)(nil),                              // 30: varve.namespace.Log
-	(*Diff)(nil),                             // 31: varve.namespace.Diff
-	(*Find)(nil),                             // 32: varve.namespace.Find
-	(*ListTransactions)(nil),                 // 33: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 34: varve.namespace.Judge
-	(*Survey)(nil),                           // 35: varve.namespace.Survey
-	(*PackOffset)(nil),                       // 36: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 37: varve.namespace.Weak
-	(*Recodable)(nil),                        // 38: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 39: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 40: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 41: varve.namespace.Inspection
-	(*Need)(nil),                             // 42: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 43: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 44: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 45: varve.namespace.Inventories
-	(*Describe)(nil),                         // 46: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 47: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 48: varve.namespace.Census
-	(*Answer)(nil),                           // 49: varve.namespace.Answer
-	(*Located)(nil),                          // 50: varve.namespace.Located
-	(*Counted)(nil),                          // 51: varve.namespace.Counted
-	nil,                                      // 52: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 53: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 54: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 55: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 56: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 57: varve.v1.CommitOptions
-	(Transaction_Kind)(0),                    // 58: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 59: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 60: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 61: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 62: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 63: varve.block.Block
-	(*Object)(nil),                           // 64: varve.namespace.Object
-	(Reuse)(0),                               // 65: varve.namespace.Reuse
-	(*Store)(nil),                            // 66: varve.namespace.Store
-	(*varvepb.Error)(nil),                    // 67: varve.v1.Error
-	(*varvepb.Outcome)(nil),                  // 68: varve.v1.Outcome
-	(*Lease)(nil),                            // 69: varve.namespace.Lease
-	(*Header)(nil),                           // 70: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 71: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 72: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 73: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 74: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 75: varve.namespace.ListUploads
-	(Detail)(0),                              // 76: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 77: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 78: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 79: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 80: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 81: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 82: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 83: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 84: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 85: varve.namespace.Listing
-	(*varvepb.File)(nil),                     // 86: varve.v1.File
+	(*ListHeld)(nil),                         // 28: varve.namespace.ListHeld
+	(*Held)(nil),                             // 29: varve.namespace.Held
+	(*Locate)(nil),                           // 30: varve.namespace.Locate
+	(*List)(nil),                             // 31: varve.namespace.List
+	(*Log)(nil),                              // 32: varve.namespace.Log
+	(*Diff)(nil),                             // 33: varve.namespace.Diff
+	(*Find)(nil),                             // 34: varve.namespace.Find
+	(*ListTransactions)(nil),                 // 35: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 36: varve.namespace.Judge
+	(*Survey)(nil),                           // 37: varve.namespace.Survey
+	(*PackOffset)(nil),                       // 38: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 39: varve.namespace.Weak
+	(*Recodable)(nil),                        // 40: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 41: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 42: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 43: varve.namespace.Inspection
+	(*Need)(nil),                             // 44: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 45: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 46: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 47: varve.namespace.Inventories
+	(*Describe)(nil),                         // 48: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 49: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 50: varve.namespace.Census
+	(*Answer)(nil),                           // 51: varve.namespace.Answer
+	(*Located)(nil),                          // 52: varve.namespace.Located
+	(*Counted)(nil),                          // 53: varve.namespace.Counted
+	nil,                                      // 54: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 55: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 56: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 57: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 58: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 59: varve.v1.CommitOptions
+	(Transaction_Kind)(0),                    // 60: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 61: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 62: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 63: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 64: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 65: varve.block.Block
+	(*Object)(nil),                           // 66: varve.namespace.Object
+	(Reuse)(0),                               // 67: varve.namespace.Reuse
+	(*Store)(nil),                            // 68: varve.namespace.Store
+	(*varvepb.Error)(nil),                    // 69: varve.v1.Error
+	(*varvepb.Outcome)(nil),                  // 70: varve.v1.Outcome
+	(*Lease)(nil),                            // 71: varve.namespace.Lease
+	(*Header)(nil),                           // 72: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 73: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 74: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 75: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 76: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 77: varve.namespace.ListUploads
+	(Detail)(0),                              // 78: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 79: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 80: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 81: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 82: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 83: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 84: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 85: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 86: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 87: varve.namespace.Listing
+	(*varvepb.File)(nil),                     // 88: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	54,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	56,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	21,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	22,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
 	3,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	18,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
 	19,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
 	20,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	55,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	57,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	6,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	5,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
 	8,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
@@ -4744,96 +4894,99 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	15,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
 	4,   // 23: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
 	17,  // 24: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	56,  // 25: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	57,  // 26: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	56,  // 27: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	58,  // 25: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	59,  // 26: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	58,  // 27: varve.namespace.Batch.packs:type_name -> varve.block.Pack
 	2,   // 28: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	58,  // 29: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	59,  // 30: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	57,  // 31: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	56,  // 32: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	60,  // 33: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	60,  // 29: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	61,  // 30: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	59,  // 31: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	58,  // 32: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	62,  // 33: varve.namespace.Swap.from:type_name -> varve.block.PackId
 	12,  // 34: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	60,  // 35: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	61,  // 36: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	61,  // 37: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	44,  // 38: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	62,  // 39: varve.namespace.Change.change:type_name -> varve.v1.Change
-	63,  // 40: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	64,  // 41: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	65,  // 42: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	66,  // 43: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	67,  // 44: varve.namespace.Result.error:type_name -> varve.v1.Error
-	68,  // 45: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	62,  // 35: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	63,  // 36: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	63,  // 37: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	46,  // 38: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	64,  // 39: varve.namespace.Change.change:type_name -> varve.v1.Change
+	65,  // 40: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	66,  // 41: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	67,  // 42: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	68,  // 43: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	69,  // 44: varve.namespace.Result.error:type_name -> varve.v1.Error
+	70,  // 45: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
 	26,  // 46: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
 	25,  // 47: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	69,  // 48: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	70,  // 49: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	71,  // 48: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	72,  // 49: varve.namespace.Result.header:type_name -> varve.namespace.Header
 	25,  // 50: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	71,  // 51: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	28,  // 52: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	29,  // 53: varve.namespace.Query.list:type_name -> varve.namespace.List
-	46,  // 54: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	47,  // 55: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	48,  // 56: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	30,  // 57: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	31,  // 58: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	32,  // 59: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	33,  // 60: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	34,  // 61: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	35,  // 62: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	40,  // 63: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	43,  // 64: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	72,  // 65: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	73,  // 66: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	74,  // 67: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	75,  // 68: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	76,  // 69: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	63,  // 70: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	60,  // 71: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	38,  // 72: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	36,  // 73: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	60,  // 74: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	71,  // 75: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	36,  // 76: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	55,  // 77: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	60,  // 78: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	60,  // 79: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	55,  // 80: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	42,  // 81: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	52,  // 82: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	56,  // 83: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	53,  // 84: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	44,  // 85: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	66,  // 86: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	67,  // 87: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	50,  // 88: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	77,  // 89: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	78,  // 90: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	79,  // 91: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	51,  // 92: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	80,  // 93: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	81,  // 94: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	82,  // 95: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 96: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	83,  // 97: varve.namespace.Answer.places:type_name -> varve.block.Place
-	41,  // 98: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	45,  // 99: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	84,  // 100: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	39,  // 101: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	85,  // 102: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	37,  // 103: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	86,  // 104: varve.namespace.Located.file:type_name -> varve.v1.File
-	83,  // 105: varve.namespace.Located.places:type_name -> varve.block.Place
-	64,  // 106: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	63,  // 107: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	71,  // 108: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	55,  // 109: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	73,  // 51: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	30,  // 52: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	31,  // 53: varve.namespace.Query.list:type_name -> varve.namespace.List
+	48,  // 54: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	49,  // 55: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	50,  // 56: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	32,  // 57: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	33,  // 58: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	34,  // 59: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	35,  // 60: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	36,  // 61: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	37,  // 62: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	42,  // 63: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	45,  // 64: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	74,  // 65: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	75,  // 66: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	76,  // 67: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	77,  // 68: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	28,  // 69: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	58,  // 70: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	78,  // 71: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	65,  // 72: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	62,  // 73: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	40,  // 74: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	38,  // 75: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	62,  // 76: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	73,  // 77: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	38,  // 78: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	57,  // 79: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	62,  // 80: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	62,  // 81: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	57,  // 82: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	44,  // 83: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	54,  // 84: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	58,  // 85: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	55,  // 86: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	46,  // 87: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	68,  // 88: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	69,  // 89: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	52,  // 90: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	79,  // 91: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	80,  // 92: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	81,  // 93: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	53,  // 94: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	82,  // 95: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	83,  // 96: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	84,  // 97: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 98: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	85,  // 99: varve.namespace.Answer.places:type_name -> varve.block.Place
+	43,  // 100: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	47,  // 101: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	86,  // 102: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	41,  // 103: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	87,  // 104: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	39,  // 105: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	29,  // 106: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	88,  // 107: varve.namespace.Located.file:type_name -> varve.v1.File
+	85,  // 108: varve.namespace.Located.places:type_name -> varve.block.Place
+	66,  // 109: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	65,  // 110: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	73,  // 111: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	57,  // 112: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -4885,15 +5038,16 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListObjects)(nil),
 		(*Query_ListParts)(nil),
 		(*Query_ListUploads)(nil),
+		(*Query_ListHeld)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[50].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,6 +13,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
+const cannotSay = "these namespaces cannot say whether their packs need it"
+
 // RemoveNode says that a node is gone for good, which cannot be undone. It works also while the root waits for that
 // very node under rule 8.
 func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*varvepb.RemoveNodeResponse, error) {
@@ -105,11 +107,14 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, node *clusterpb.N
 		}
 	}
 	why.addIfAny("packs that cannot be read now may be lost for good (`varve lost NS` lists their files)", lost)
-	why.addIfAny("these namespaces cannot say whether their packs need it", uncounted)
+	why.addIfAny(cannotSay, uncounted)
+	if node.Store && len(why) == 0 && !force {
+		why = removal{f, node, t.answered, waiting}.objections(ctx, m)
+	}
 	if len(why) > 0 && !force {
 		return nil, errs.New(errs.Conflict, "node %s is still needed: %v. Bring it back, or give --force if its disk is truly gone", node.Name, why)
 	}
-	why.addIfAny("these namespaces were waiting for it, and so could not count their packs", unchecked)
+	why.addIfAny("these namespaces were waiting for it, and so could count their packs only by rows that may be old", unchecked)
 	return why, nil
 }
 

@@ -23,11 +23,13 @@ const (
 )
 
 // Serve has a node say what its replicas are fit for, and give its report, to which is added what is wrong with them.
-// The host is nil without the meta role.
-func Serve(net *transport.Net, host *consensus.Host, report func() *fleetpb.Report) {
+// The host is nil without the meta role. storeInDoubt says whether its store may lack shards that nobody has been told of.
+func Serve(net *transport.Net, host *consensus.Host, storeInDoubt func() bool, report func() *fleetpb.Report) {
 	net.Handle(kindReplicas, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if reply != nil {
-			reply(replicasOf(host), nil)
+			replicas := replicasOf(host)
+			replicas.StoreInDoubt = storeInDoubt()
+			reply(replicas, nil)
 		}
 	})
 	net.Handle(kindReport, func(_ transport.Peer, _ []byte, reply transport.Reply) {
@@ -67,11 +69,12 @@ func numbers(replicas []consensus.ReplicaID) []uint64 {
 // turnout is what the members say of themselves just now. The map's marks come seconds later.
 type turnout struct {
 	answered map[uint32]bool
+	inDoubt  map[uint32]bool               // of stores
 	replicas map[uint64][]*fleetpb.Replica // by group
 }
 
 func (f *Fleet) callOut(m *cluster.Map) turnout {
-	t := turnout{answered: map[uint32]bool{}, replicas: map[uint64][]*fleetpb.Replica{}}
+	t := turnout{answered: map[uint32]bool{}, inDoubt: map[uint32]bool{}, replicas: map[uint64][]*fleetpb.Replica{}}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range m.Members() {
@@ -84,7 +87,7 @@ func (f *Fleet) callOut(m *cluster.Map) turnout {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			t.answered[node.Id] = true
+			t.answered[node.Id], t.inDoubt[node.Id] = true, answer.StoreInDoubt
 			for _, replica := range answer.Replicas {
 				t.replicas[replica.Group] = append(t.replicas[replica.Group], replica)
 			}

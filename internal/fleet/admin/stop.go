@@ -8,10 +8,13 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
+
+const noRoot = "the root group does not answer"
 
 // OkToStop says whether, without the nodes, every group keeps a working majority, every pack that can be read still
 // can, and writes can be placed. A node that does not answer counts as down, whatever its mark.
@@ -29,11 +32,15 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 		stopping[node.GetId()] = true
 	}
 	if rootErr != nil {
-		return &varvepb.OkToStopResponse{Reasons: []string{"the root group does not answer"}}, nil
+		return &varvepb.OkToStopResponse{Reasons: []string{noRoot}}, nil
 	}
 	// This comes first, since it wakes each group and has it choose a leader if it lacks one.
 	settings := askAll(ctx, orderPatience, m, liveNamespaces(m), f.settings)
 	t := f.callOut(m)
+	// A store that is no longer in doubt may have told the root of its crash only just now.
+	if m, _, rootErr = f.refresh(ctx); rootErr != nil {
+		return &varvepb.OkToStopResponse{Reasons: []string{noRoot}}, nil
+	}
 	silent := func(node uint32) bool { return !t.answered[node] }
 	away := func(node uint32) bool { return stopping[node] || silent(node) }
 
@@ -56,7 +63,7 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 	}
 	why.addIfAny("too few stores would be left to place writes", unwritable)
 	var unreadable, doubted []string
-	for _, found := range f.becomeUnreadable(ctx, m, answering, silent, away) {
+	for _, found := range f.becomeUnreadable(ctx, m, answering, silent, away, t.inDoubt) {
 		if mute = appendIf(found.err != nil, mute, found.ns.Name); found.err == nil {
 			unreadable = appendIf(found.answer.Lost > 0, unreadable, fmt.Sprintf("%d of %s", found.answer.Lost, found.ns.Name))
 			doubted = appendIf(found.answer.Doubted > 0, doubted, fmt.Sprintf("%d of %s", found.answer.Doubted, found.ns.Name))
@@ -82,9 +89,17 @@ func staysWritable(m *cluster.Map, settings *varvepb.Settings, awayNow, awayThen
 
 // becomeUnreadable counts packs as they would be. Those that are unreadable already do not count as lost.
 func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces []*clusterpb.Namespace,
-	awayNow, awayThen func(node uint32) bool,
+	awayNow, awayThen func(node uint32) bool, inDoubt map[uint32]bool,
 ) []finding[*pb.Counted] {
 	now, then := census{suspects: suspects(m, awayNow), fresh: true}, census{suspects: suspects(m, awayThen), fresh: true, doubtCrashed: true}
+	// A doubt counts as the crash that it is about to be reported as.
+	for _, node := range filter(m.Nodes(), func(node *clusterpb.Node) bool { return inDoubt[node.Id] }) {
+		i := slices.IndexFunc(then.suspects, func(store *pb.Store) bool { return store.Node == node.Id })
+		if i < 0 {
+			i, then.suspects = len(then.suspects), append(then.suspects, meta.StoreOf(node))
+		}
+		then.suspects[i].Crashes++
+	}
 	return askAll(ctx, orderPatience, m, namespaces, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
 		after, err := f.count(ctx, ns, then)
 		if err != nil || after.Lost == 0 {

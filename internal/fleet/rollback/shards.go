@@ -17,8 +17,14 @@ func (w *Witness) haveChecked(ctx context.Context, shards *store.Store) {
 			if owed = false; losses > 0 {
 				shards.LossesReported(losses)
 			}
+			w.startReported.Store(true)
 		}
 	}
+}
+
+// Doubts reports whether a store, which may be nil, may lack shards that neither the root nor their namespaces have been told of.
+func (w *Witness) Doubts(shards *store.Store) bool {
+	return shards != nil && (!w.Newborn && !w.startReported.Load() || shards.Losses() > 0 || len(shards.Faults()) > 0 || shards.Dead())
 }
 
 func (w *Witness) reportCrash(ctx context.Context) error {

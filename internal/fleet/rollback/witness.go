@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,6 +63,8 @@ type Witness struct {
 	run     uint64
 	started time.Time
 	wake    chan struct{}
+	// startReported says that the root has been told of this start.
+	startReported atomic.Bool
 
 	mu   sync.Mutex
 	host *consensus.Host

@@ -194,6 +194,23 @@ func (h *Host) View(group uint64) (*tables.Reader, error) {
 	if err := r.barredError(); err != nil {
 		return nil, err
 	}
+	return h.view(r)
+}
+
+// ViewEvenInRecovery is View of rows that may be an old disk's. They can be a reason to refuse, and never an answer.
+func (h *Host) ViewEvenInRecovery(group uint64) (*tables.Reader, error) {
+	r, err := h.running(group)
+	if err != nil {
+		return nil, err
+	}
+	if r.barred.Load() && r.applied.Load() < h.log.State(group).GetCommit() {
+		return nil, errs.New(errs.Unavailable, "this replica of group %x is still applying its log", group)
+	}
+	return h.view(r)
+}
+
+func (h *Host) view(r *replica) (*tables.Reader, error) {
+	group := r.group
 	if r.applied.Load() == 0 {
 		return nil, errs.New(errs.Unavailable, "this replica of group %x has no state yet", group)
 	}

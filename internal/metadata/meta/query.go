@@ -122,7 +122,11 @@ func (s *Server) Ask(group uint64, query *pb.Query) (*pb.Answer, error) {
 }
 
 func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
-	rows, err := s.host.View(group)
+	view := s.host.View
+	if query.GetListHeld() != nil {
+		view = s.host.ViewEvenInRecovery // A group that waits for a node has no other word on what that node holds.
+	}
+	rows, err := view(group)
 	if err != nil {
 		return nil, err
 	}
@@ -134,6 +138,10 @@ func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
 	}
 	answer := namespace.Answer(rows, query, loggedMs)
 	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs)
+	if answer.Held != nil {
+		status, _ := s.host.Status(group)
+		answer.Held.Applied = status.Applied
+	}
 	if answer.Description != nil {
 		status, _ := s.host.Status(group)
 		for _, id := range status.Voters {

@@ -52,6 +52,8 @@ func fitsQuery(answer *pb.Answer, query *pb.Query) bool {
 		return answer.Description.GetSettings() != nil
 	case *pb.Query_Census:
 		return answer.Counted != nil
+	case *pb.Query_ListHeld:
+		return answer.Held != nil
 	case *pb.Query_Inspect:
 		return answer.Inspection != nil && !slices.ContainsFunc(answer.Inspection.Needs, malformedNeed)
 	case *pb.Query_Survey:

@@ -65,6 +65,16 @@ func takeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 	return page
 }
 
+func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
+	page := &pb.Held{}
+	held := func(shard *blockpb.Shard) bool { return shard.Node == q.GetNode() }
+	next := pageByLayouts(rows, q.GetFrom(), held, func(pack *blockpb.Pack) {
+		page.Packs = append(page.Packs, &blockpb.Pack{Id: pack.GetId(), Scheme: pack.GetScheme(), Shards: pack.GetShards()})
+	})
+	page.Next = bytes.TrimPrefix(next, []byte{byLayouts})
+	return page
+}
+
 func cheaperWay(rows *tables.Reader, asked func(*blockpb.Shard) bool) byte {
 	var all, wanted uint64
 	for l := range layouts(rows, nil) {

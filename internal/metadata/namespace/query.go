@@ -100,6 +100,8 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.Inspection = inspect(q.rows, q.header, op.Inspect)
 	case *pb.Query_TakeInventory:
 		q.answer.Inventories = takeInventory(q.rows, op.TakeInventory)
+	case *pb.Query_ListHeld:
+		q.answer.Held = listHeld(q.rows, op.ListHeld)
 	case *pb.Query_ListLost:
 		q.answer.Lost = listLost(q.rows, q.header, op.ListLost.GetFrom())
 	case *pb.Query_Judge:

@@ -1,0 +1,113 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/client"
+)
+
+// foundWithStores starts a node that is all but a store, and three that are only stores, which get a copy each of one file.
+func (s *site) foundWithStores() (head *process, stores []*process, c *client.Client) {
+	config := blank("n1", "a", "n1:1")
+	config.Roles = []string{"gateway", "meta"}
+	head = s.start(config)
+	for i, zone := range "abc" {
+		stores = append(stores, s.addStores(string(zone), fmt.Sprint("s", i))...)
+	}
+	s.await("the node listens", func() bool { return s.greet(head, "") != nil })
+	c = s.client(head)
+	var err error
+	s.id, err = c.Init(s.t.Context(), client.InitOptions{})
+	must(s.t, err)
+	s.awaitSettled(append([]*process{head}, stores...))
+	s.publishCopies(c, 1)
+	return head, stores, c
+}
+
+// emptySegments leaves a store without the bytes of its small shards.
+func (s *site) emptySegments(p *process) {
+	const dir = "/node/store/segments/"
+	names, err := p.FS.List(dir)
+	must(s.t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".segment") {
+			file, err := p.FS.Create(dir+name, vfs.WriteCategoryUnspecified)
+			must(s.t, err)
+			must(s.t, file.Close())
+		}
+	}
+}
+
+// restartEmptied starts stores again without their shards, and unable to call anyone, so that they cannot report the start.
+func (s *site) restartEmptied(head *process, stores ...*process) {
+	s.partition(func(from, _ string) bool { return from != head.Advertise })
+	for _, p := range stores {
+		must(s.t, p.stop())
+		s.emptySegments(p)
+		p = s.start(p.Config)
+		s.await("the store serves", func() bool { return s.greet(p, s.id).GetEpoch() > 0 })
+	}
+}
+
+func (s *site) wantFirstFile(c *client.Client) {
+	s.t.Helper()
+	s.await("the file reads", func() bool {
+		ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Second)
+		defer cancel()
+		data, _, err := c.Read(ctx, client.Address{Namespace: "tiles", Path: "0"}, client.ReadOptions{})
+		return err == nil && string(data) == "0"
+	})
+}
+
+func TestANodeWithTheLastCopyIsNotRemovedOnTheStrengthOfStoresThatAreUnchecked(t *testing.T) {
+	s := newSite(t)
+	head, stores, c := s.foundWithStores()
+	must(t, stores[2].stop())
+	s.await("the store is marked down", func() bool { return s.mapAt(head).NodeNamed("s2").GetDown() })
+	s.restartEmptied(head, stores[:2]...)
+	_, err := c.RemoveNode(t.Context(), "s2", client.RemoveOptions{})
+	wantRefusal(t, err, "may be lost for good")
+	s.heal()
+	s.start(stores[2].Config)
+	s.wantFirstFile(c)
+}
+
+func TestANodeWithTheLastCopyIsNotRemovedBecauseItsGroupsWaitForIt(t *testing.T) {
+	s := newSite(t)
+	nodes := s.found("abc")
+	s.publishCopies(s.client(nodes[0]), 1)
+	for _, p := range []*process{nodes[2], nodes[1], nodes[0]} {
+		must(t, p.stop())
+	}
+	for i, p := range nodes[:2] {
+		s.emptySegments(p)
+		nodes[i] = s.start(p.Config)
+	}
+	c := s.client(nodes[0])
+	s.await("the namespace waits", func() bool { return s.hasProblem(c, "GROUP_WAITING", "tiles for n3") })
+	_, err := c.RemoveNode(t.Context(), "n3", client.RemoveOptions{})
+	wantRefusal(t, err, "may be lost for good")
+	s.start(nodes[2].Config)
+	s.wantFirstFile(c)
+}
+
+func TestOkToStopDoesNotCountOnStoresThatHaveYetToReportTheirStart(t *testing.T) {
+	s := newSite(t)
+	head, stores, c := s.foundWithStores()
+	s.addStores("d", "s3")
+	s.await("a spare store has joined", func() bool { return s.mapAt(head).NodeNamed("s3").GetFreeBytes() > 0 })
+	s.restartEmptied(head, stores[:2]...)
+	s.await("the stop is refused for the sake of the pack", func() bool {
+		verdict, err := c.OkToStop(t.Context(), "s2")
+		if must(t, err); verdict.OK {
+			t.Fatal("the last copy may be stopped")
+		}
+		return strings.Contains(fmt.Sprint(verdict.Reasons), "packs would")
+	})
+}
