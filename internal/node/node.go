@@ -268,7 +268,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		server, err := meta.Open(meta.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
-			Recovering: !n.newborn && !n.resumed, Directory: n.witness,
+			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes,
 		})
 		if err != nil {
 			return parts, err

@@ -36,7 +36,9 @@ type Put struct {
 	Sums   []byte                 `protobuf:"bytes,4,opt,name=sums,proto3" json:"sums,omitempty"`
 	Data   []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// Other small shards, which share the message, the sync and the receipt.
-	More          []*Put `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
+	More []*Put `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
+	// The shards are written so that larger ones can be erased, and may use a part of the disk's reserve.
+	MakesRoom     bool `protobuf:"varint,85,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Put) GetMore() []*Put {
 		return x.More
 	}
 	return nil
+}
+
+func (x *Put) GetMakesRoom() bool {
+	if x != nil {
+		return x.MakesRoom
+	}
+	return false
 }
 
 // Receipt says that the shard is synced.
@@ -691,14 +700,16 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\vvarve.store\"\x93\x01\n" +
+	"\x13storepb/store.proto\x12\vvarve.store\"\xb2\x01\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
 	"\x04sums\x18\x04 \x01(\fR\x04sums\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
-	"\x04more\x18\x06 \x03(\v2\x10.varve.store.PutR\x04more\"!\n" +
+	"\x04more\x18\x06 \x03(\v2\x10.varve.store.PutR\x04more\x12\x1d\n" +
+	"\n" +
+	"makes_room\x18U \x01(\bR\tmakesRoom\"!\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"a\n" +
 	"\x03Get\x12\x16\n" +

@@ -76,6 +76,7 @@ func (m *Move_Load) CloneVT() *Move_Load {
 	}
 	r := new(Move_Load)
 	r.Namespace = m.Namespace
+	r.MakesRoom = m.MakesRoom
 	if rhs := m.Id; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *blockpb.PackId }); ok {
 			r.Id = vtpb.CloneVT()
@@ -345,6 +346,18 @@ func (m *Move_Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MakesRoom {
+		i--
+		if m.MakesRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Namespace != 0 {
 		i -= 8
@@ -728,6 +741,9 @@ func (m *Move_Load) SizeVT() (n int) {
 	}
 	if m.Namespace != 0 {
 		n += 9
+	}
+	if m.MakesRoom {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1228,6 +1244,26 @@ func (m *Move_Load) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Namespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MakesRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MakesRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

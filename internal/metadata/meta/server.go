@@ -42,6 +42,8 @@ type Config struct {
 	Tick, Beat  time.Duration
 	MaxLogBytes int64
 	MustExist   bool
+	// ReserveBytes is what a store on the same disk leaves free.
+	ReserveBytes int64
 	// CompareEvery and ScrubEvery are those of consensus.Config.
 	CompareEvery, ScrubEvery time.Duration
 	// So are Recovering and Directory.
@@ -65,6 +67,7 @@ type Server struct {
 	garbage  garbage
 	ahead    decodedAhead
 	batches  *admission.Limiter
+	room     room
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	stop    context.CancelFunc
@@ -91,6 +94,7 @@ func Open(c Config) (*Server, error) {
 	s.opened.Store(true)
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
+	s.room = room{fs: c.FS, dir: c.Dir, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), closed: ctx.Done()}
 	s.running.Go(func() { s.followDirectory(ctx) })
 	s.running.Go(func() { s.lead(ctx) })
 	for range queryWorkers {
@@ -201,6 +205,13 @@ func (s *Server) propose(c call) {
 	if r == nil {
 		c.refuse(consensus.ErrNoGroup)
 		return
+	}
+	// A replica that does not lead must say who does, whatever its own disk has.
+	if err := s.room.admit(c.Body); err != nil {
+		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
+			c.refuse(err)
+			return
+		}
 	}
 	if c.Refusable {
 		var err error

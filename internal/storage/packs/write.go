@@ -84,6 +84,8 @@ type Unwritten struct {
 	Namespace uint64
 	Pack      *blockpb.Pack
 	Data      []byte
+	// MakesRoom says that the pack takes the place of ones that are no smaller, so that full stores take it too.
+	MakesRoom bool
 	// Err is what Write would have returned.
 	Err error
 }
@@ -105,7 +107,9 @@ func (p *Packs) WriteAll(ctx context.Context, all []*Unwritten) (err error) {
 		}
 		shardBytes := block.ShardBytes(u.Pack.Scheme, len(u.Data))
 		cells := m.CellsOf(u.Namespace)
-		i := slices.IndexFunc(writes, func(w *write) bool { return slices.Equal(w.cells, cells) && w.hasRoom(u.Pack.Scheme, shardBytes) })
+		i := slices.IndexFunc(writes, func(w *write) bool {
+			return slices.Equal(w.cells, cells) && w.packs[0].MakesRoom == u.MakesRoom && w.hasRoom(u.Pack.Scheme, shardBytes)
+		})
 		if i < 0 {
 			i, writes = len(writes), append(writes, &write{Packs: p, cells: cells})
 		}
@@ -137,7 +141,11 @@ func (w *write) streamed() bool { return len(w.packs) == 1 && w.shardBytes > sto
 
 func (w *write) store(ctx context.Context) error {
 	w.busy = w.traffic.note()
-	if err := w.placeNear(w.scheme()); err != nil {
+	err := w.placeNear(w.scheme())
+	if errs.Is(err, errs.Full) && w.packs[0].MakesRoom {
+		err = w.place(w.scheme(), 0) // The map does not say what is left of a reserve, so the stores are tried.
+	}
+	if err != nil {
 		return err
 	}
 	width := block.Width(w.scheme())
@@ -157,7 +165,7 @@ func (w *write) store(ctx context.Context) error {
 	w.outcomes = make(chan outcome, width*maxPendingPerShard)
 
 	ctx, cancel := context.WithDeadline(ctx, w.deadline)
-	err := w.run(ctx)
+	err = w.run(ctx)
 	cancel()
 	// A small shard was copied when it was sent, but a stream reads data until it is done.
 	for ; w.streamed() && w.pending > 0; w.pending-- {
@@ -270,10 +278,14 @@ func (w *write) start(ctx context.Context, i int) {
 	for n, u := range w.packs {
 		shards[n] = store.Put{Name: u.shardName(s), Data: w.shards[i][n]}
 	}
+	stores := w.stores
+	if w.packs[0].MakesRoom {
+		stores = stores.MakingRoom()
+	}
 	if len(shards) == 1 {
-		w.stores.Start(ctx, holder(s.receipt), shards[0].Name, shards[0].Data, timeout, done)
+		stores.Start(ctx, holder(s.receipt), shards[0].Name, shards[0].Data, timeout, done)
 	} else {
-		w.stores.StartAll(holder(s.receipt), shards, timeout, done)
+		stores.StartAll(holder(s.receipt), shards, timeout, done)
 	}
 }
 

@@ -22,6 +22,7 @@ type pending struct {
 	header
 	sums, data []byte
 	from       position // of the original, if this is a copy
+	makesRoom  bool
 	done       func(error)
 }
 
@@ -135,7 +136,11 @@ func (a *appender) sift(batch []*pending, batchBytes int) []*pending {
 	wanted := batch[:0]
 	for _, p := range batch {
 		var err error
-		if !p.isCopy() {
+		switch {
+		case p.isCopy():
+		case p.makesRoom && refusal != nil:
+			err = cmp.Or(a.checkNew(&f, p.name), a.disk.admitShards(batchBytes, true))
+		default:
 			err = cmp.Or(a.checkNew(&f, p.name), refusal)
 		}
 		if err != nil {

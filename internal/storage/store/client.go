@@ -27,11 +27,15 @@ var edges = sync.Pool{New: func() any { return new([pieceBytes]byte) }}
 // Client puts shards into stores and gets them back. It computes the checksums and it checks them, so
 // nothing in between has to be trusted. It is safe for concurrent use.
 type Client struct {
-	net *transport.Net
+	net       *transport.Net
+	makesRoom bool
 }
 
 // NewClient returns a client that reaches stores through net.
 func NewClient(net *transport.Net) *Client { return &Client{net: net} }
+
+// MakingRoom returns a client for shards that let larger ones be erased. A store that is full takes those into its reserve.
+func (c *Client) MakingRoom() *Client { return &Client{net: c.net, makesRoom: true} }
 
 // Start sends a shard and never blocks. done is called exactly once and must not block. It gets nil only after
 // that incarnation has synced the shard: that is the receipt. A name that was sent before gets errs.Conflict,
@@ -42,7 +46,7 @@ func NewClient(net *transport.Net) *Client { return &Client{net: net} }
 func (c *Client) Start(ctx context.Context, to transport.Peer, name block.ShardName, data []byte,
 	timeout time.Duration, done func(error),
 ) {
-	put := &storepb.Put{Format: wireFormat, Name: encodeName(name), Size: uint32(len(data))}
+	put := &storepb.Put{Format: wireFormat, Name: encodeName(name), Size: uint32(len(data)), MakesRoom: c.makesRoom}
 	switch {
 	case ctx.Err() != nil:
 		done(ctx.Err())
@@ -72,7 +76,7 @@ func (c *Client) StartAll(to transport.Peer, shards []Put, timeout time.Duration
 	for i, s := range shards {
 		puts[i] = &storepb.Put{Name: encodeName(s.Name), Size: uint32(len(s.Data)), Sums: seedOf(s.Name).sums(s.Data), Data: s.Data}
 	}
-	puts[0].Format, puts[0].More = wireFormat, puts[1:]
+	puts[0].Format, puts[0].More, puts[0].MakesRoom = wireFormat, puts[1:], c.makesRoom
 	c.net.Go(to, transport.Calls, kindPut, puts[0], timeout, func(response []byte, err error) {
 		if err == nil {
 			err = parseAnswer(response, &storepb.Receipt{})

@@ -28,6 +28,8 @@ const (
 
 	// ballastBytes is given back at each start, because opening the index writes a little.
 	ballastBytes = 256 << 10
+	// maxKeptBytes of the reserve, however large, is kept from shards that make room.
+	maxKeptBytes = 512 << 20
 	// unmeasuredBytes stands for the room on a file system that cannot tell, such as one in memory.
 	unmeasuredBytes = 1 << 40
 )
@@ -126,13 +128,19 @@ func (d *disk) freeBytes() (int64, error) {
 }
 
 // admit returns why that many more bytes may not be written.
-func (d *disk) admit(bytes int) error {
+func (d *disk) admit(bytes int) error { return d.admitShards(bytes, false) }
+
+// admitShards lets those that make room use the reserve, but for the half that the logs and tables need to record that.
+func (d *disk) admitShards(bytes int, makeRoom bool) error {
 	if err := d.writable(); err != nil {
 		return err
 	}
 	free, err := d.freeBytes()
 	if err != nil {
 		return coded(err)
+	}
+	if makeRoom {
+		free += d.reserveBytes - min(d.reserveBytes/2, maxKeptBytes)
 	}
 	if free < int64(bytes) {
 		return errs.New(errs.Full, "the store's disk is full, but for its reserve of %d bytes", d.reserveBytes)

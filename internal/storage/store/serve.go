@@ -117,7 +117,7 @@ func (s *Store) acceptPuts(request []byte) ([]*pending, error) {
 		if !sound(name, put.Sums, put.Data) {
 			return nil, errUnsound(name)
 		}
-		records = append(records, &pending{header: header{kindBytes, len(put.Data), name}, sums: put.Sums, data: put.Data})
+		records = append(records, &pending{header: header{kindBytes, len(put.Data), name}, sums: put.Sums, data: put.Data, makesRoom: first.MakesRoom})
 	}
 	if err := s.enter(); err != nil {
 		return nil, err
@@ -143,7 +143,7 @@ func (s *Store) servePutStream(ctx context.Context, _ transport.Peer, header []b
 	if put.Size > block.MaxBytes {
 		return errTooLarge(int(put.Size))
 	}
-	if err := s.putLarge(ctx, name, int(put.Size), body); err != nil {
+	if err := s.putLarge(ctx, name, int(put.Size), put.MakesRoom, body); err != nil {
 		return err
 	}
 	s.noteFresh(name)

@@ -46,6 +46,8 @@ type load struct {
 	scheme *block.Scheme
 	places []*blockpb.Place
 	bytes  int
+	// makesRoom says that the blocks keep their scheme, and so take no more than they leave behind.
+	makesRoom bool
 
 	// Once it has been written, `places` has the blocks that are in `pack`, and `unread` the others.
 	pack    *blockpb.Pack
@@ -63,6 +65,9 @@ func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blo
 	defer lease.Release()
 	taken := atMost(places[:min(len(places), maxMovedBlocks)], lease.Settings.GetMaxStagedBytes()/stagingShare)
 	loads := gather(taken, lease.Settings, func(i int) *block.Scheme { return taken[i].Pack.GetScheme() })
+	for _, l := range loads {
+		l.makesRoom = true
+	}
 	err = m.carry(ctx, ns, loads)
 	for _, l := range loads {
 		unread = append(unread, l.unread...)
@@ -116,7 +121,7 @@ func firstPart(loads []*load) []*load {
 func (m *mover) write(ctx context.Context, namespace uint64, lease *leases.Lease, part []*load) error {
 	asked := make([]*upkeeppb.Move_Load, len(part))
 	for i, l := range part {
-		asked[i] = &upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places}
+		asked[i] = &upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places, MakesRoom: l.makesRoom}
 	}
 	moved, err := m.batcher.write(ctx, asked)
 	for i, outcome := range moved {

@@ -144,7 +144,7 @@ func (w *worker) write(ctx context.Context, move *upkeeppb.Move, read []packs.Wa
 	moved := &upkeeppb.Moved{Format: moveFormat, Loads: make([]*upkeeppb.Moved_Load, len(move.Loads))}
 	unwritten := make([]*packs.Unwritten, len(move.Loads))
 	for i, l := range move.Loads {
-		u := &packs.Unwritten{Namespace: l.Namespace, Pack: &blockpb.Pack{Id: l.Id, Scheme: l.Scheme}, Data: buffers[i]}
+		u := &packs.Unwritten{Namespace: l.Namespace, Pack: &blockpb.Pack{Id: l.Id, Scheme: l.Scheme}, Data: buffers[i], MakesRoom: l.MakesRoom}
 		unwritten[i], moved.Loads[i] = u, &upkeeppb.Moved_Load{}
 		for j, r := range read[:len(l.Places)] {
 			if r.Err != nil {
