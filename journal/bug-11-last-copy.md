@@ -1,0 +1,15 @@
+# Bug 11. `node rm` gives up the last copy
+
+**How it showed.** Two of a file's three stores lost it in a crash while the third was down. `node rm` of the third succeeded without `--force`. It did so too when the namespace was waiting for that node, since it then counted nothing. `ok-to-stop` counted on a store that had restarted and not yet told the root.
+
+**Cause.** Both went by rows, which say where shards were put and not whether they are still there.
+
+**Fix.** Without `--force`, `node rm` lists the packs that the node holds, and asks the other stores for their shards (`admin/needed.go`). Silence is not presence. Doubting only the stores that had crashed would have missed a silent loss, refused for a lease's life, and done nothing for a group that waits. Such a group has no leader, so the replica that has applied most lists its packs although it is in recovery. Its rows are only ever a reason to refuse.
+
+`ok-to-stop` can be undone and is asked often, so it still goes by rows. A store now says in the roll call whether it has a start, a loss or a fault that is not reported yet, which counts as an unchecked crash. The map is read again after the roll call.
+
+What remains: a loss after the stores have answered; rot beyond a shard's first piece; and, in a group that waits, commits that no surviving replica knows to be committed.
+
+**Tests.** `TestANodeWithTheLastCopyIsNotRemovedOnTheStrengthOfStoresThatAreUnchecked`, `TestANodeWithTheLastCopyIsNotRemovedBecauseItsGroupsWaitForIt`, `TestOkToStopDoesNotCountOnStoresThatHaveYetToReportTheirStart`.
+
+**Cost.** A removal before repair has finished reads the start of every other shard of the node's packs, and is refused if that takes over a minute. Protocol: the query `ListHeld` and the field `store_in_doubt`. A leader of an older build does not know the query, so the removal is refused until it is upgraded.
