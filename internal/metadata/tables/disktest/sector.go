@@ -1,6 +1,7 @@
 package disktest
 
 import (
+	"errors"
 	"io"
 	"sync/atomic"
 	"syscall"
@@ -42,7 +43,7 @@ type sectorFile struct {
 
 func (f *sectorFile) Read(p []byte) (int, error) {
 	n, err := f.ReadAt(p, f.read)
-	if f.read += int64(n); n > 0 && err == io.EOF {
+	if f.read += int64(n); n > 0 && errors.Is(err, io.EOF) {
 		err = nil
 	}
 	return n, err
