@@ -81,7 +81,7 @@ func TestANodeWithTheLastCopyIsNotRemovedOnTheStrengthOfStoresThatAreUnchecked(t
 func TestANodeWithTheLastCopyIsNotRemovedBecauseItsGroupsWaitForIt(t *testing.T) {
 	s := newSite(t)
 	nodes := s.found("abc")
-	s.publishCopies(s.client(nodes[0]), 1)
+	s.publishCopies(s.client(nodes[0]), 3) // The later entries tell the followers that the first is committed.
 	for _, p := range []*process{nodes[2], nodes[1], nodes[0]} {
 		must(t, p.stop())
 	}
@@ -91,8 +91,13 @@ func TestANodeWithTheLastCopyIsNotRemovedBecauseItsGroupsWaitForIt(t *testing.T)
 	}
 	c := s.client(nodes[0])
 	s.await("the namespace waits", func() bool { return s.hasProblem(c, "GROUP_WAITING", "tiles for n3") })
-	_, err := c.RemoveNode(t.Context(), "n3", client.RemoveOptions{})
-	wantRefusal(t, err, "may be lost for good")
+	s.await("the removal is refused for the sake of the packs", func() bool {
+		_, err := c.RemoveNode(t.Context(), "n3", client.RemoveOptions{})
+		if err == nil {
+			t.Fatal("the last copy was given up")
+		}
+		return strings.Contains(err.Error(), "may be lost for good")
+	})
 	s.start(nodes[2].Config)
 	s.wantFirstFile(c)
 }
