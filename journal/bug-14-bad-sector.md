@@ -6,7 +6,7 @@
 
 **Fix.**
 
-- The index notes the read that failed. If the disk passes its probe and that read fails again, the index is rebuilt. An error that passes costs nothing.
+- The index notes the read that failed. If the disk passes its probe and that read fails again, the index is rebuilt. An error that passes costs nothing. One that a copy meets must stop the store in any case, and has the index rebuilt at once.
 - A start reads round up to 64 bad pages of a segment, and owns up to a loss. With more it fails as before: segments that seemed empty would be removed once the disk worked again.
 - A rewrite gets past a header that it cannot read.
 - The tables' scrub takes a file that twice gives EIO for damaged, and the Raft log's retires the segment.

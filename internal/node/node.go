@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/internal/base/build"
@@ -269,6 +270,8 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes,
+			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
+			Usage: func() (vfs.DiskUsage, error) { return n.FS.GetDiskUsage(n.FS.PathJoin(n.Dir, metaFolder)) },
 		})
 		if err != nil {
 			return parts, err

@@ -20,8 +20,7 @@ const (
 // room keeps the end of the disk for the entries that make room. Once the log or the tables have none at all,
 // every entry is refused, and so nothing could be deleted.
 type room struct {
-	fs        vfs.FS
-	dir       string
+	usage     func() (vfs.DiskUsage, error)
 	keptBytes uint64
 	closed    <-chan struct{}
 
@@ -46,7 +45,7 @@ func (r *room) admit(body []byte) error {
 func (r *room) measure() {
 	defer r.measuring.Store(false)
 	for again := true; again; again = r.short.Load() {
-		usage, err := r.fs.GetDiskUsage(r.dir)
+		usage, err := r.usage()
 		r.short.Store(err == nil && usage.AvailBytes < r.keptBytes)
 		select {
 		case <-time.After(measureEvery):

@@ -42,8 +42,9 @@ type Config struct {
 	Tick, Beat  time.Duration
 	MaxLogBytes int64
 	MustExist   bool
-	// ReserveBytes is what a store on the same disk leaves free.
+	// ReserveBytes is what a store on the same disk leaves free. Unless it is 0, Usage measures that disk.
 	ReserveBytes int64
+	Usage        func() (vfs.DiskUsage, error)
 	// CompareEvery and ScrubEvery are those of consensus.Config.
 	CompareEvery, ScrubEvery time.Duration
 	// So are Recovering and Directory.
@@ -94,7 +95,7 @@ func Open(c Config) (*Server, error) {
 	s.opened.Store(true)
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	s.room = room{fs: c.FS, dir: c.Dir, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), closed: ctx.Done()}
+	s.room = room{usage: c.Usage, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), closed: ctx.Done()}
 	s.running.Go(func() { s.followDirectory(ctx) })
 	s.running.Go(func() { s.lead(ctx) })
 	for range queryWorkers {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -197,6 +198,9 @@ func (a *appender) write(batch []*pending) (int, error) {
 	err := a.index.add(a.entries, a.tail.end, applyWritten)
 	for transient(err) && a.index.fs.wait(time.After(roomPoll)) {
 		err = a.index.add(a.entries, a.tail.end, applyWritten)
+	}
+	if errors.As(err, new(lookupError)) && unreadable(err) {
+		a.index.damaged(a.disk.suspect(err)) // The store must stop in any case, and this way it opens again if its disk works.
 	}
 	if err != nil {
 		a.disk.fail(err) // a later checkpoint would pass these records by

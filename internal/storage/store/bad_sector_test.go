@@ -113,3 +113,22 @@ func TestAStartThatCanReadNothingOfItsLogFailsAndLosesNothing(t *testing.T) {
 	fs.before(nil)
 	must(t, openRig(t, r.config).read(1, small))
 }
+
+func TestABadSectorThatACopyMeetsHasTheIndexRebuiltAndLeavesTheStoreAlive(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r := newRig(t, fs)
+	must(t, r.put(0, small))
+	p, _, err := r.store.lookUp(nameOf(0))
+	fs.before(failing("read", ".sst", syscall.EIO))
+	must(t, errors.Join(err, r.store.index.db.Flush()))
+	done, body := make(chan error, 1), content(0, small)
+	r.store.appender.add(&pending{
+		header: header{kindBytes, small, nameOf(0)}, sums: seedOf(nameOf(0)).sums(body), data: body, from: p.at, done: func(err error) { done <- err },
+	})
+	if <-done == nil || r.store.Dead() || !r.store.disk.failedByIndex() {
+		t.Fatalf("the store is dead: %v; its error is %v", r.store.Dead(), r.store.Err())
+	}
+	fs.before(nil)
+	must(t, r.restart().read(0, small))
+}
