@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -52,12 +53,32 @@ func (d *disk) checkAlive() error {
 	return nil
 }
 
+// checkMounted comes before a shard is called absent or damaged. Every file is gone from a volume that is only away.
+func (d *disk) checkMounted() error {
+	if err := d.checkAlive(); err != nil {
+		return err
+	}
+	if _, err := d.fs.Stat(d.path(segmentsDir)); err != nil {
+		return errs.New(errs.Unavailable, "the store cannot reach its files; is its volume mounted? %v", err)
+	}
+	return nil
+}
+
+// verdict returns an error of a read, unless it speaks against the shard and the whole disk may be the cause.
+func (d *disk) verdict(err error) error {
+	if errs.Is(err, errs.NotFound) || errs.Is(err, errs.Damaged) {
+		return cmp.Or(d.checkMounted(), err)
+	}
+	return err
+}
+
 // Watch finds out, until ctx ends, whether the disk has died. A failed write or sync tells that by itself; but a store
-// may have nothing to write, or be unable to so much as open a file.
+// may have nothing to write, or be unable to so much as open a file. On a disk that works it looks for bad sectors of the index.
 func (s *Store) Watch(ctx context.Context) {
 	ticker := time.NewTicker(probeEvery)
 	defer ticker.Stop()
 	for failures := 0; !s.disk.dead.Load(); {
+		unread := s.index.fs.unread.Swap(nil)
 		select {
 		case <-ctx.Done():
 			return
@@ -66,6 +87,7 @@ func (s *Store) Watch(ctx context.Context) {
 		switch err := s.disk.probe(); {
 		case err == nil:
 			failures = 0
+			s.index.recheck(unread)
 		case !transient(err):
 			if failures++; failures == deadlyProbes {
 				s.disk.fail(err)
