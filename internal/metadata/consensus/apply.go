@@ -78,8 +78,10 @@ func (h *Host) applyLoop() {
 	for r, work := h.appliers.next(nil); r != nil; r, work = h.appliers.next(r) {
 		began := time.Now()
 		r.apply(work)
+		took := time.Since(began)
+		h.unflushedWork.Add(int64(took))
 		// The loop hears of a beat's results together, so that they are answered together.
-		if unheard += time.Since(began); unheard > maxUnheard || h.appliers.caughtUp() {
+		if unheard += took; unheard > maxUnheard || h.appliers.caughtUp() {
 			unheard = 0
 			signal(h.inbox.wake)
 		}
@@ -161,6 +163,7 @@ func (r *replica) applyBatch(o *outcome) error {
 // finishBatch is the loop's part in applying.
 func (r *replica) finishBatch(o *outcome) {
 	r.seen = o.rows
+	r.lag.applied(o.rows.Index)
 	r.applies.end(r.host.loop.ticks, len(o.responses)) // Each of Raft's requests has one response.
 	for _, change := range o.changes {
 		r.raft.ApplyConfChange(change)

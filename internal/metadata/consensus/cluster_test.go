@@ -32,6 +32,7 @@ const (
 type tally struct {
 	total  uint64
 	poison *atomic.Uint64 // the number that this node's machines fail on
+	effort *atomic.Int64  // the nanoseconds that they take for a command
 }
 
 func (m *tally) Apply(batch *tables.Batch, _ uint64, command []byte) any {
@@ -39,6 +40,7 @@ func (m *tally) Apply(batch *tables.Batch, _ uint64, command []byte) any {
 	if number == m.poison.Load() {
 		batch.Fail(errors.New("poisoned"))
 	}
+	time.Sleep(time.Duration(m.effort.Load()))
 	key, row := append([]byte("n"), command[:8]...), &consensuspb.Entry{}
 	batch.Get(key, row)
 	batch.Put(key, &consensuspb.Entry{Term: row.Term + 1, Data: command[8:]})
@@ -56,6 +58,7 @@ type testNode struct {
 	fs     *disktest.FS
 	host   atomic.Pointer[Host] // nil while it is down
 	poison atomic.Uint64
+	effort atomic.Int64
 	opens  atomic.Int64 // machines made
 	knows  directory
 }
@@ -138,7 +141,7 @@ func (c *cluster) open(n int) (*Host, error) {
 		node.opens.Add(1)
 		var total consensuspb.Entry
 		rows.Get([]byte(totalKey), &total)
-		return &tally{total: total.Term, poison: &node.poison}, nil
+		return &tally{total: total.Term, poison: &node.poison, effort: &node.effort}, nil
 	}
 	return Open(config)
 }

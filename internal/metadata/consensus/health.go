@@ -12,7 +12,7 @@ import (
 )
 
 // Heartbeats need no disk, so Raft would let a replica whose disk is full or hung lead for ever. A replica's
-// trouble is how long it has waited for room, an append or an apply. Followers tell their leader of theirs,
+// trouble is how long it has waited for room, an append or an apply, or how far it lags. Followers tell their leader of theirs,
 // and it hands over only if they are much better off. Only time depends on this; safety is Raft's alone.
 const (
 	// sickTicks of trouble, two average election time-outs, make a replica sick.
@@ -33,6 +33,7 @@ const (
 
 type health struct {
 	applies      wait
+	lag          lag
 	nextHandOver uint64 // a tick of the loop
 
 	storedTerm, storedVote uint64       // the last that were given to the log
@@ -91,8 +92,13 @@ func (l *loop) tickDisk() {
 }
 
 func (r *replica) trouble() uint64 {
+	return max(r.diskTrouble(), r.applies.current(r.host.loop.ticks), r.lagTicks())
+}
+
+// diskTrouble keeps a replica from taking entries.
+func (r *replica) diskTrouble() uint64 {
 	l := &r.host.loop
-	return max(l.noRoom.current(l.ticks), l.appends.current(l.ticks), r.applies.current(l.ticks))
+	return max(l.noRoom.current(l.ticks), l.appends.current(l.ticks))
 }
 
 // Retire says that the node is about to stop. Its replicas go on voting, but report such trouble that no leader hands over to them.
@@ -105,11 +111,12 @@ func (r *replica) recentTrouble() uint64 {
 	if l.noRoom.outstanding > 0 || r.host.retiring.Load() || r.commit > r.seen.Index+maxUnappliedToLead {
 		return math.MaxUint64
 	}
-	return max(l.noRoom.recent(l.ticks), l.appends.recent(l.ticks), r.applies.recent(l.ticks))
+	return max(l.noRoom.recent(l.ticks), l.appends.recent(l.ticks), r.applies.recent(l.ticks), r.lagTicks())
 }
 
 // handOverIfSick needs a majority that is better off. With fewer, the successor could commit nothing either,
-// and would answer "unknown" where this leader can answer "full".
+// and would answer "unknown" where this leader can answer "full". A leader that is only behind with applying counts
+// towards that majority, since it still takes entries.
 func (r *replica) handOverIfSick() {
 	now, trouble := r.host.loop.ticks, r.trouble()
 	if trouble < sickTicks || now < r.nextHandOver {
@@ -127,10 +134,13 @@ func (r *replica) handOverIfSick() {
 			best, least = ReplicaID(number), f.report.troubleTicks
 		}
 	})
+	if r.diskTrouble() < trouble/betterFactor && r.host.loop.noRoom.outstanding == 0 {
+		better++
+	}
 	if best == 0 || better <= len(r.seen.Voters)/2 {
 		return
 	}
-	r.host.config.Log.Warn("a leader hands over, since its disk is full or slow", "group", fmt.Sprintf("%x", r.group), "to", best)
+	r.host.config.Log.Warn("a leader hands over, since its disk is full or slow, or it has much to apply", "group", fmt.Sprintf("%x", r.group), "to", best)
 	r.nextHandOver = now + sickTicks // Raft refuses proposals while it tries.
 	r.raft.TransferLeader(uint64(best))
 }

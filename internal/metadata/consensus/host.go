@@ -54,6 +54,7 @@ type Host struct {
 
 	appended         atomic.Int64 // appends that have ended since the last tick
 	uncommittedBytes atomic.Int64 // of all replicas
+	unflushedWork    atomic.Int64 // nanoseconds of applying that a crash would have to repeat
 
 	// ctx ends, with the reason, when the host is closed or its disk has failed.
 	ctx      context.Context

@@ -163,6 +163,7 @@ func (r *replica) busy() bool { return len(r.waiting)+len(r.proposed) > 0 || r.r
 
 func (r *replica) tick(now time.Time) {
 	r.gathered.pace /= 2
+	r.tickLag()
 	r.expireProposed(now)
 	r.reads.expire(now)
 	if r.tickStanding(); r.barred.Load() {

@@ -168,7 +168,7 @@ func (r *replica) mayPropose() error {
 	if !r.leads() {
 		return r.notLeader()
 	}
-	if r.last-r.seen.Index > maxUnapplied {
+	if r.last-r.seen.Index > maxUnapplied || r.lagsTooFar() {
 		return errs.New(errs.Overloaded, "the group is far behind its log")
 	}
 	return r.host.room()

@@ -42,6 +42,10 @@ func (h *Host) reclaimLoop() {
 		case <-h.ctx.Done():
 			return
 		}
+		if err := h.flushIfWorked(); err != nil {
+			h.fail(err)
+			return
+		}
 		limit := h.aimedLogBytes()
 		// What was carried may have to be carried again, so it does not hasten the next round.
 		trigger := min(limit/2+carriedBytes, limit-limit/8)
@@ -74,6 +78,9 @@ func (h *Host) reclaimLoop() {
 
 // reclaimDownTo retires the oldest segments until keepBytes of what the log holds now are left.
 func (h *Host) reclaimDownTo(keepBytes, carryBytes int64) (total raftlog.Carried, err error) {
+	if err := h.log.EndOversized(); err != nil {
+		return total, err
+	}
 	oldest, newest := h.log.Span()
 	excess := h.log.Bytes() - keepBytes
 	replicas := h.allReplicas()
@@ -82,6 +89,7 @@ func (h *Host) reclaimDownTo(keepBytes, carryBytes int64) (total raftlog.Carried
 	for _, r := range replicas {
 		marks[r.group] = raftlog.Mark{Replica: uint64(r.id), Flushed: r.applied.Load()}
 	}
+	h.unflushedWork.Store(0)
 	if err := h.db.Flush(h.ctx); err != nil {
 		return total, err
 	}

@@ -28,6 +28,18 @@ func (l *Log) Span() (oldest, newest uint64) {
 	return l.segments[0].number, l.current().number
 }
 
+// EndOversized ends the newest segment if it was made for a log with a higher limit, so that it can be retired.
+// By itself it may be over the present limit, and then nothing would be written that could fill it.
+func (l *Log) EndOversized() error {
+	return l.await(request{alone: func() error {
+		// One that has grown for a large frame has no room left, and ends with the next write.
+		if bytes := l.current().bytes; bytes <= max(l.config.SegmentBytes, l.tail.end) || l.spares.count() == 0 {
+			return nil
+		}
+		return l.rotate()
+	}})
+}
+
 // Retire removes the oldest segment, unless it is the only one. Each group's log is truncated just enough
 // to leave it, as far as the marks allow. What must stay is copied forward, so no group pins a file.
 // Entries that only followers want are copied if they fit in wantedBytes.

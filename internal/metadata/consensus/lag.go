@@ -1,0 +1,56 @@
+package consensus
+
+import "time"
+
+// maxUnflushedWork bounds how long a start after a crash takes to apply the log again. Bytes are no
+// measure of that: a short entry may walk thousands of rows, and write none.
+const maxUnflushedWork = 2 * time.Second
+
+// lag knows how long ago the oldest entry that has yet to be applied was committed. A replica can answer
+// nothing fresh until it has applied that. Only time depends on this.
+type lag struct {
+	marks []commitMark // oldest first
+}
+
+// commitMark is the commit index as it was at a tick of the loop.
+type commitMark struct{ index, tick uint64 }
+
+func (l *lag) committed(index, now uint64) {
+	if n := len(l.marks); n == 0 || l.marks[n-1].index < index {
+		l.marks = append(l.marks, commitMark{index, now})
+	}
+}
+
+func (l *lag) applied(index uint64) {
+	for len(l.marks) > 0 && l.marks[0].index <= index {
+		l.marks = l.marks[1:]
+	}
+}
+
+func (r *replica) tickLag() {
+	if r.commit > r.seen.Index {
+		r.lag.committed(r.commit, r.host.loop.ticks)
+	}
+}
+
+func (r *replica) lagTicks() uint64 {
+	if len(r.lag.marks) == 0 {
+		return 0
+	}
+	return r.host.loop.ticks - r.lag.marks[0].tick
+}
+
+// lagsTooFar says that a new entry would not be applied before its proposer was given up on. The proposer would
+// then send it again, and so the backlog would grow for as long as the load lasted.
+func (r *replica) lagsTooFar() bool {
+	return time.Duration(r.lagTicks())*r.host.config.Tick > answerWait
+}
+
+// flushIfWorked is the reclaimer's. It counts from before the flush, which holds all that was applied by then.
+func (h *Host) flushIfWorked() error {
+	if time.Duration(h.unflushedWork.Load()) < maxUnflushedWork || h.DiskFull() {
+		return nil
+	}
+	h.unflushedWork.Store(0)
+	return h.db.Flush(h.ctx)
+}

@@ -1,0 +1,60 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+func TestWorkThatWroteLittleIsNotAppliedAgainAfterACrash(t *testing.T) {
+	c := newCluster(t, 1, Config{})
+	c.found(1, 1)
+	c.commit(1, 1, 0)
+	c.nodes[1].effort.Store(int64(maxUnflushedWork / 4))
+	for range 4 {
+		c.commit(1, 1, 0)
+	}
+	c.nodes[1].effort.Store(0)
+	c.eventually("the tables are flushed", func() bool {
+		_, writes := c.host(1).TableOperations()
+		return writes >= 5
+	})
+	c.crash(1, 0, nil)
+	// Only the last can have ended after the flush began.
+	c.nodes[1].poison.Store(c.last.Load() - 2)
+	c.start(1)
+	c.verify(1, 1)
+}
+
+func TestALeaderThatLagsBeyondAnyAnswerTakesNoMoreEntries(t *testing.T) {
+	c := newCluster(t, 1, Config{})
+	c.found(1, 1)
+	c.commit(1, 1, 0)
+	release := c.hangApplies(1)
+	defer release()
+	c.eventually("a proposal is refused", func() bool { return errs.Is(c.propose(1, 1, 0), errs.Overloaded) })
+	release()
+	c.commit(1, 1, 0)
+	c.verify(1, 1)
+}
+
+func TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp(t *testing.T) {
+	c := newCluster(t, 3, Config{})
+	c.found(1, 1, 2, 3)
+	c.verify(1, 1, 2, 3)
+	slow := c.leader(1)
+	gone, quick := others(slow)
+	c.stop(gone)
+	// Each entry is a batch of its own that soon ends, so only the age of the backlog tells.
+	c.nodes[slow].effort.Store(int64(sickTicks * testTick / 4))
+	defer c.nodes[slow].effort.Store(0)
+	c.eventually("the other leads", func() bool {
+		c.begin(slow, 1, maxApplyBytes)
+		time.Sleep(testTick)
+		return c.status(quick, 1).Leader == id(quick)
+	})
+	c.commit(1, 5, 0, slow)
+	c.nodes[slow].effort.Store(0)
+	c.verify(1, slow, quick)
+}
