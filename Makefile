@@ -29,14 +29,16 @@ LONGEST = ./test/endtoend ./test/promises ./test/ordeal
 # Both take 200 seeds of the namespace's model. It has one goroutine, so its 10,000 are run without the race detector.
 # The tests in test/ start real clusters, so they run last and have the machine to themselves, four packages at a time and the longest first.
 # What comes before them all looks at no clock, and so runs side by side. Spin is installed first, since apt runs one at a time.
+# No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.
+TEST_TIMEOUT ?= 80m
 test:
 	scripts/need-spin.sh
 	$(MAKE) --no-print-directory --output-sync -j build lint model test-tools race-build
-	go test ./internal/node
-	go test $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
-	GOGC=800 go test -count=1 -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
-	go test -race -p 4 -parallel 4 $(SLOWEST) $(PACKAGES)
-	go test -count=1 -timeout 30m -p 4 $(LONGEST) ./test/...
+	go test -timeout $(TEST_TIMEOUT) ./internal/node
+	go test -timeout $(TEST_TIMEOUT) $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
+	GOGC=800 go test -count=1 -timeout $(TEST_TIMEOUT) -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
+	go test -race -timeout $(TEST_TIMEOUT) -p 4 -parallel 4 $(SLOWEST) $(PACKAGES)
+	go test -count=1 -timeout $(TEST_TIMEOUT) -p 4 $(LONGEST) ./test/...
 
 test-tools:
 	scripts/need-etcd.sh
