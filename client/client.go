@@ -47,6 +47,7 @@ type Config struct {
 	// at 50, one hiccup of a hot leader had all its jobs hedge at once, and each lose a connection (journal 63).
 	HedgeAfter time.Duration `json:"-"`
 	// RetryBudget is how long an operation is tried again while it makes no progress. 0 means 15 s.
+	// An attempt that has begun within it is waited for.
 	// A namespace that says it is at work on something large is making progress.
 	// The context can end an operation sooner, but a write that it cuts off is left Unknown.
 	RetryBudget time.Duration `json:"-"`

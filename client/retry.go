@@ -134,11 +134,9 @@ func (r *retrier) again(ctx context.Context, f *failure) bool {
 		r.progressed()
 	}
 	r.failures++
-	took, pause := time.Since(r.started), r.pause(f)
+	// However slowly the last refusal came, the next attempt may succeed at once, so all of the budget is used.
+	pause := r.pause(f)
 	end := time.Now().Add(pause)
-	if f.answered && r.failures > 1 {
-		end = end.Add(took) // Refusals that keep coming slowly would overrun the budget.
-	}
 	// One mute gateway may use up the whole budget, and must not fail the operation by itself.
 	firstSilence := !f.answered && r.failures == 1
 	deadline, limited := ctx.Deadline()

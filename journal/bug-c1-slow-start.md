@@ -1,0 +1,18 @@
+# Bug C1. After a crash a namespace gave no answer for a minute, with every node up
+
+**How it showed.** `TestPromisesHoldWhileNodesFailUnderLoad` missed `carries-on` on slow hosts, when a leader was killed soon after another replica had restarted.
+So did a restart after 75 s of commits that each walked a folder and ended in a conflict.
+
+**Causes, and their fixes.**
+
+1. The tables were flushed by bytes alone, so a start applied the log again for as long as that had first taken. They are now also flushed after every 2 s spent in applying.
+2. A leader took entries however far behind it was, and their proposers gave up and sent them again. It now refuses them as `overloaded` while an entry that was committed 2.5 s ago has yet to be applied.
+3. A replica with a long backlog of short batches counted as sound, so it stood for election and kept the lead. The age of its backlog now counts as trouble, like a slow disk.
+   Such a leader also counts towards its successor's majority, since it still takes entries: it can hand over with the third replica down.
+4. The Go client did not try again if one more refusal as slow as the last would pass its budget, and so gave up after 22 s of 30. It now uses all of it. Python's always did.
+
+**Tests.** In `consensus`: `TestWorkThatWroteLittleIsNotAppliedAgainAfterACrash`, `TestALeaderThatLagsBeyondAnyAnswerTakesNoMoreEntries` and
+`TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp`. In `client`: `TestSlowRefusalsAreTriedAgainUntilTheBudgetIsSpent`.
+
+**Cost.** A busy node writes its tables back more often, in smaller files, and its five generations in memory then hold fewer rows. That was not measured.
+Commits behind an entry that takes over 2.5 s to apply are refused and retried. A call that fails may end one attempt after its budget. No format changed.
