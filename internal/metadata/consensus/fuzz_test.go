@@ -46,7 +46,9 @@ func (l *loneHost) open() {
 	l.Host, err = Open(Config{
 		FS: l.fs, Dir: "/meta", Net: l.net, Log: slog.New(slog.DiscardHandler), MaxLogBytes: leastMaxLogBytes, Tick: testTick,
 		Recovering: l.recovery,
-		Open:       func(uint64, *tables.Reader) (Machine, error) { return &tally{poison: new(atomic.Uint64), effort: new(atomic.Int64)}, nil },
+		Open: func(uint64, *tables.Reader) (Machine, error) {
+			return &tally{poison: new(atomic.Uint64), effort: new(atomic.Int64)}, nil
+		},
 	})
 	must(l.t, err)
 }

@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// answerWait is the longest that a proposal or a fresh read waits, give or take a tick.
+	// answerWait is how long a proposal or a fresh read waits, give or take a tick.
 	answerWait = 2500 * time.Millisecond
+	// slowCommitWait is added for a command that is in the log, while its leader leads. It may have to wait out one sync
+	// and then its own, and if it were given up and sent again it would take as long again.
+	slowCommitWait = 4 * time.Second
 	// successorTicks is how long a proposal outlives its leader's term, in case the next leader commits it.
 	successorTicks = 6
 
@@ -65,7 +68,8 @@ type proposal struct {
 	data        []byte
 	done        func(result any, err error)
 	deadline    time.Time
-	term, index uint64 // of its entry, once it has one
+	grace       time.Duration // added to the deadline once it has an entry
+	term, index uint64        // of its entry, once it has one
 }
 
 func (p *proposal) finish(result any, err error) {
@@ -74,7 +78,7 @@ func (p *proposal) finish(result any, err error) {
 }
 
 // Propose offers a command to the group's log. The command must not be changed until done is called, which
-// happens exactly once, maybe before Propose returns, and within about 3 seconds. done must not block.
+// happens exactly once, maybe before Propose returns, and within about 7 seconds. done must not block.
 //
 // With errs.Unknown the command may yet commit. With any other error (*NotLeader, ErrNoGroup, errs.Overloaded,
 // errs.Full, errs.Unavailable, errs.Invalid) it never will. Commands from one goroutine enter the log in order.
@@ -83,7 +87,7 @@ func (h *Host) Propose(group uint64, command []byte, done func(result any, err e
 		done(nil, errs.New(errs.Invalid, "a command must have 1 to %d bytes, not %d", MaxCommandBytes, len(command)))
 		return
 	}
-	h.submit(group, &proposal{kind: raftpb.EntryNormal, data: command, done: done})
+	h.submit(group, &proposal{kind: raftpb.EntryNormal, data: command, done: done, grace: slowCommitWait})
 }
 
 func (h *Host) submit(group uint64, p *proposal) {
@@ -128,7 +132,7 @@ func (r *replica) propose() {
 	entries := make([]*raftpb.Entry, len(due))
 	for i, p := range due {
 		entries[i] = &raftpb.Entry{Type: &p.kind, Data: p.data}
-		p.term, p.index = r.term, r.last+1+uint64(i)
+		p.term, p.index, p.deadline = r.term, r.last+1+uint64(i), p.deadline.Add(p.grace)
 	}
 	if err := r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: entries}); err != nil {
 		r.refuseWaiting(&NotLeader{Leader: ReplicaID(r.raft.BasicStatus().LeadTransferee)})

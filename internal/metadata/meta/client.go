@@ -17,7 +17,7 @@ import (
 )
 
 // Client reaches the groups from any node. Every call ends within a few seconds, or about slowPatience if a
-// replica is at work on its query.
+// replica is at work on it.
 type Client struct {
 	net     *transport.Net
 	maps    *cluster.Cache

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -36,6 +37,8 @@ type trio struct {
 	// Each query that is run holds its worker for so long.
 	takes atomic.Int64
 	runs  atomic.Int64
+	// Each sync takes so long.
+	syncs atomic.Int64
 }
 
 // door is a listener for pipes.
@@ -91,7 +94,13 @@ func (g *trio) dial(_ context.Context, address string) (net.Conn, error) {
 }
 
 func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
-	s, err := Open(Config{FS: vfs.NewMem(), Dir: "/meta", Net: n, Maps: cluster.NewCache(), Log: slog.New(slog.DiscardHandler), MaxLogBytes: 1 << 20})
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasPrefix(op.Path, "/meta/log/") {
+			time.Sleep(time.Duration(g.syncs.Load()))
+		}
+		return nil
+	}))
+	s, err := Open(Config{FS: disk, Dir: "/meta", Net: n, Maps: cluster.NewCache(), Log: slog.New(slog.DiscardHandler), MaxLogBytes: 1 << 20})
 	if err == nil {
 		err = s.host.Found(g.ns.Id, founders, func(batch *tables.Batch) { namespace.Seed(batch, nil) })
 	}

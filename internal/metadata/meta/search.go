@@ -16,7 +16,7 @@ import (
 const (
 	// patience outlasts a few elections. A group that has no leader by then is reported unavailable.
 	patience = 4 * time.Second
-	// slowPatience takes its place if a replica is then still at work on the query.
+	// slowPatience takes its place if a replica is then still at work on the request.
 	slowPatience = 10 * time.Second
 	// A replica that is silent for this long is passed over. Each MiB of a command adds as much again.
 	attemptTimeout = 1500 * time.Millisecond
@@ -40,7 +40,7 @@ type search struct {
 	asked consensus.ReplicaID
 	// silent is the last replica that gave no reply. Others may name it as leader for a while yet.
 	silent consensus.ReplicaID
-	late   []lateQuery
+	late   []lateCall
 	doubt  Doubt
 	// strayed says that a node has had no replica of the group, in this lap.
 	strayed bool
@@ -101,7 +101,7 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 		}
 	}
 	if replica := s.atWork(); replica != 0 && cause == nil {
-		cause = fmt.Errorf("replica %v is slow: its node is up, and has not finished the read", replica)
+		cause = fmt.Errorf("replica %v is slow: its node is up, and has not finished the work", replica)
 	}
 	return s.unavailable(cause)
 }

@@ -9,20 +9,17 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 )
 
-// lateQuery is one that a replica has not answered within an attempt. It stays out while the search goes on: sent
+// lateCall is a query or a proposal that a replica has not answered within an attempt. It stays out while the search goes on: sent
 // again, it would begin again beside itself, take as long, and add to the load that made it slow.
-type lateQuery struct {
+type lateCall struct {
 	*transport.Pending
 	replica consensus.ReplicaID
 }
 
-// call sends the request to the replica whose turn it is, or waits on if that has the query already.
+// call sends the request to the replica whose turn it is, or waits on if that has the request already.
 func (s *search) call(ctx context.Context) (data []byte, err error) {
-	if s.kind != kindQuery {
-		return s.net.Call(ctx, s.asked.Peer(), transport.Calls, s.kind, s.request)
-	}
 	var pending *transport.Pending
-	if i := slices.IndexFunc(s.late, func(q lateQuery) bool { return q.replica == s.asked }); i >= 0 {
+	if i := slices.IndexFunc(s.late, func(q lateCall) bool { return q.replica == s.asked }); i >= 0 {
 		pending = s.late[i].Pending
 		s.late = slices.Delete(s.late, i, i+1)
 	} else if pending, err = s.net.Begin(s.asked.Peer(), transport.Calls, s.kind, transport.Passenger{Message: s.request, Wait: s.wait}); err != nil {
@@ -30,12 +27,12 @@ func (s *search) call(ctx context.Context) (data []byte, err error) {
 	}
 	s.wait = 0
 	if data, err = pending.Wait(ctx); errors.Is(err, transport.ErrPending) {
-		s.late = append(s.late, lateQuery{pending, s.asked})
+		s.late = append(s.late, lateCall{pending, s.asked})
 	}
 	return data, err
 }
 
-// atWork returns a replica that has the query and whose node gives signs of life, or 0.
+// atWork returns a replica that has the request and whose node gives signs of life, or 0.
 func (s *search) atWork() consensus.ReplicaID {
 	for _, q := range s.late {
 		if !s.net.Suspect(q.replica.Peer().Node) {
