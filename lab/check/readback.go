@@ -77,6 +77,8 @@ func (r *Recorder) awaitCollection(ctx context.Context, d ClientDoor, deadline t
 	var before Usage
 	wasClear := false
 	for ; ; time.Sleep(RestPoll) {
+		// An audit takes a while, and one that began in time says nothing of how things stood when that was up.
+		isLast := time.Now().After(deadline)
 		r.dropBranches(ctx, d)
 		show, audit := r.ask(ctx, d, kindShow, Call{Expect: ExpectSuccess}), r.ask(ctx, d, kindAudit, Call{Expect: ExpectSuccess})
 		if show.Code != CodeOK || audit.Code != CodeOK {
@@ -84,7 +86,7 @@ func (r *Recorder) awaitCollection(ctx context.Context, d ClientDoor, deadline t
 		}
 		// What a transaction pinned is released only after its end, so the first look that finds none is too early.
 		usage, isClear := show.Usage, r.leftover(show, audit) == "" && (neededBytes == nil || *neededBytes == show.Usage.StoredBytes)
-		if usage.StoredBytes == before.StoredBytes && wasClear && isClear || time.Now().After(deadline) {
+		if usage.StoredBytes == before.StoredBytes && wasClear && isClear || isLast {
 			snapshots, err := d.ListSnapshots(ctx, r.Name)
 			for _, snapshot := range snapshots {
 				usage.Cited = append(usage.Cited, snapshot.Version)

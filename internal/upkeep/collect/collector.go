@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 const (
@@ -42,7 +43,11 @@ func newCollector(config Config) *collector {
 // judge asks about some of one namespace's shards, and trashes those that may be erased. It reports
 // whether it got an answer and acted on it.
 func (c *collector) judge(ctx context.Context, names []block.ShardName) bool {
-	verdicts := c.judges.firstWord(ctx, names)
+	return c.follow(names, c.judges.firstWord(ctx, names))
+}
+
+// follow is judge, once the verdicts have come or failed to.
+func (c *collector) follow(names []block.ShardName, verdicts []pb.Verdict) bool {
 	var erase, wait []block.ShardName
 	for i, verdict := range verdicts {
 		switch verdict {

@@ -69,7 +69,7 @@ func (d *doubts) follow(m *cluster.Map, now time.Time, span time.Duration) {
 func (c *collector) settleDoubts(ctx context.Context) {
 	for pause(ctx, c.LeaseLife/roundsPerLife) {
 		c.doubts.follow(c.Maps.Map(), time.Now(), max(c.LeaseLife, usualLife))
-		p := pass{collector: c, pace: brisk()}
+		p := pass{collector: c, pace: brisk(), settles: true}
 		for _, ns := range c.doubts.take() {
 			c.doubts.add(p.over(ctx, ns, ns)...)
 		}

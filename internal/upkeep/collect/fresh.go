@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -31,6 +32,8 @@ type freshLease struct {
 	// heardAt is when the lease was last known, or taken, to be open. Once a tally has differed, it is when that came.
 	heardAt time.Time
 	ended   bool
+	// uncounted says that it has shards from before the count began, so that no tally can account for it.
+	uncounted bool
 }
 
 // count takes the numbers of new shards, by lease.
@@ -40,19 +43,20 @@ func (f *freshLeases) count(shards map[block.ShardName]int) {
 	defer f.mu.Unlock()
 	for name, count := range shards {
 		if lease, known := f.leases[name]; known || len(f.leases) < maxFreshLeases {
-			f.leases[name] = freshLease{shards: lease.shards + count, heardAt: now}
+			f.leases[name] = freshLease{shards: lease.shards + count, heardAt: now, uncounted: lease.uncounted}
 		}
 	}
 }
 
-// add takes the leases of some shards that are to be asked about again, unless they are being followed.
+// add takes the leases of some shards that are to be asked about again.
 func (f *freshLeases) add(names []block.ShardName) {
 	now := time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, name := range names {
-		if _, known := f.leases[leaseOf(name)]; !known && len(f.leases) < maxFreshLeases {
-			f.leases[leaseOf(name)] = freshLease{heardAt: now}
+		if lease, known := f.leases[leaseOf(name)]; known || len(f.leases) < maxFreshLeases {
+			lease.heardAt, lease.uncounted = cmp.Or(lease.heardAt, now), true
+			f.leases[leaseOf(name)] = lease
 		}
 	}
 }
@@ -62,10 +66,10 @@ func (f *freshLeases) settle(tallies []*upkeeppb.Tally) {
 	defer f.mu.Unlock()
 	for _, tally := range tallies {
 		name := block.ShardName{Namespace: tally.Namespace, Lease: tally.Lease}
-		if lease, known := f.leases[name]; lease.shards == int(tally.Shards) {
+		if lease, known := f.leases[name]; lease.shards == int(tally.Shards) && !lease.uncounted {
 			delete(f.leases, name)
 		} else if known {
-			f.leases[name] = freshLease{shards: lease.shards, heardAt: time.Now(), ended: true}
+			f.leases[name] = freshLease{shards: lease.shards, heardAt: time.Now(), ended: true, uncounted: lease.uncounted}
 		}
 	}
 }
@@ -96,7 +100,7 @@ func (f *freshLeases) take(patience time.Duration) map[block.ShardName]freshLeas
 func (f *freshLeases) putBack(name block.ShardName, lease freshLease) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	lease.shards += f.leases[name].shards
+	lease.shards, lease.uncounted = lease.shards+f.leases[name].shards, lease.uncounted || f.leases[name].uncounted
 	f.leases[name] = lease
 }
 
@@ -125,7 +129,7 @@ func (c *collector) judgeLeases(ctx context.Context, patience time.Duration) {
 		}
 	})
 	for _, name := range open.names {
-		c.fresh.putBack(name, freshLease{shards: due[name].shards, heardAt: time.Now().Add(-patience / 2)})
+		c.fresh.putBack(name, freshLease{shards: due[name].shards, heardAt: time.Now().Add(-patience / 2), uncounted: due[name].uncounted})
 	}
 	oldest = time.Time{}
 	for _, name := range unanswered.names {

@@ -143,6 +143,11 @@ func (l *load) settle(id *blockpb.PackId, moved *upkeeppb.Moved_Load) {
 	}
 }
 
+// doubtfulSwapError is that of a swap which may well have been applied, by a group that was only slow to say so.
+type doubtfulSwapError struct{ error }
+
+func (e doubtfulSwapError) Unwrap() error { return e.error }
+
 // swap proposes the packs that were written. If the gate refuses, they are garbage like any failed write's.
 func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load) error {
 	swap, written := &pb.Swap{}, slices.DeleteFunc(slices.Clone(loads), func(l *load) bool { return l.pack == nil })
@@ -156,7 +161,11 @@ func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load
 		return nil
 	}
 	// Doubt does no harm: a later survey shows where the blocks are.
-	result, err := m.leases.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Swap{Swap: swap}}, new(meta.Doubt))
+	var doubt meta.Doubt
+	result, err := m.leases.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Swap{Swap: swap}}, &doubt)
+	if doubt && (err != nil || result.Error != nil) {
+		return doubtfulSwapError{cmp.Or[error](err, result.GetError())}
+	}
 	if err != nil {
 		return err
 	}

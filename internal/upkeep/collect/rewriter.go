@@ -217,6 +217,8 @@ func (q *queue) finish(t *turn, o outcome, err error) {
 		t.behindSince = now.Add(-*o.late)
 	}
 	switch {
+	case errors.As(err, new(doubtfulSwapError)):
+		t.backoff, t.dueAt = 0, now.Add(q.rest)
 	case err != nil:
 		t.backoff = min(max(2*t.backoff, q.rest/2), q.retry)
 		t.dueAt = now.Add(t.backoff)

@@ -9,10 +9,11 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 const (
-	// After a pass, the sweep rests this many times as long as the pass took.
+	// After a long pass, the sweep rests this many times as long as the pass took.
 	restFactor = 3
 	// Short leases hurry only so many shards of a pass. Every shard costs a replica a lookup, and a full store has 675,000.
 	hurriedShards = 1 << 14
@@ -30,7 +31,9 @@ func slow() pace  { return pace{stepsPerLife: 10, shards: 512, namespaces: 4} }
 type pass struct {
 	*collector
 	pace
-	swept int
+	// settles says that no other pass is to follow soon, so that a stale answer will not do.
+	settles bool
+	swept   int
 }
 
 // sweep goes through all the store's shards, for ever. The first pass is brisk, since a store that was away may have
@@ -44,7 +47,7 @@ func (c *collector) sweep(ctx context.Context) {
 			c.doubts.add(unanswered...)
 			began = time.Now()
 		}
-		pause(ctx, max(c.LeaseLife, restFactor*time.Since(began)))
+		pause(ctx, p.restAfter(time.Since(began)))
 	}
 }
 
@@ -67,7 +70,7 @@ func (p *pass) over(ctx context.Context, first, last uint64) (unanswered []uint6
 		}
 		var silent gathered
 		byNamespace(names, func(batch []block.ShardName) {
-			if !p.judge(ctx, batch) {
+			if !p.follow(batch, p.ask(ctx, batch)) {
 				silent.add(batch[:1])
 			}
 		})
@@ -78,6 +81,21 @@ func (p *pass) over(ctx context.Context, first, last uint64) (unanswered []uint6
 		}
 	}
 	return unanswered
+}
+
+func (p *pass) ask(ctx context.Context, names []block.ShardName) []pb.Verdict {
+	if p.settles {
+		return p.judges.freshWord(ctx, names)
+	}
+	return p.judges.firstWord(ctx, names)
+}
+
+// restAfter spares the replicas a large store's next pass. A small one's costs little, and garbage that was missed waits for it.
+func (p *pass) restAfter(took time.Duration) time.Duration {
+	if p.swept <= hurriedShards {
+		return p.LeaseLife
+	}
+	return max(p.LeaseLife, restFactor*took)
 }
 
 // rest comes before each step.

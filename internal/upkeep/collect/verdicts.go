@@ -77,6 +77,21 @@ func (j *judges) firstWord(ctx context.Context, names []block.ShardName) []pb.Ve
 	return nil
 }
 
+// freshWord is firstWord from the leader. A replica that has just restarted still says to keep what it has yet to let go again.
+func (j *judges) freshWord(ctx context.Context, names []block.ShardName) []pb.Verdict {
+	ns := j.Maps.Map().NamespaceByID(names[0].Namespace)
+	if ns == nil || ns.Tombstone != nil {
+		return j.firstWord(ctx, names)
+	}
+	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	defer cancel()
+	answer, _, err := j.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}})
+	if err != nil || len(answer.Verdicts) != len(names) {
+		return nil
+	}
+	return answer.Verdicts
+}
+
 // ruling sorts the shards in a trash.
 type ruling struct{ erase, keep, undecided []block.ShardName }
 
