@@ -112,7 +112,8 @@ func (s *Site) found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := founder.Init(ctx, client.InitOptions{Force: true}); err != nil {
+	// After `unknown`, the status tells.
+	if _, err := founder.Init(ctx, client.InitOptions{Force: true}); err != nil && client.Code(err) != client.Unknown {
 		return fmt.Errorf("found the cluster: %w", err)
 	}
 	var status client.Status

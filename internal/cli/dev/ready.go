@@ -31,7 +31,7 @@ func awaitReady(ctx context.Context, config Config, identity *trust.Identity, no
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	greeter, began := membership.NewGreeter(identity.Dial(nil)), time.Now()
-	for {
+	for inDoubt := false; ; {
 		addresses := nodes.addresses()
 		standings := greeter.GreetAll(ctx, addresses, &membershippb.Greeting{})
 		added := addedByHand(ctx, greeter, addresses, standings[0].GetClusterId())
@@ -44,7 +44,9 @@ func awaitReady(ctx context.Context, config Config, identity *trust.Identity, no
 			config.say("The cluster may be waiting for nodes that were added by hand (%s). Start them, or see `varve status`.", strings.Join(added, ", "))
 			return nil
 		case !slices.ContainsFunc(standings, func(s *membershippb.Standing) bool { return s == nil || s.ClusterId != "" }):
-			if err := found(ctx, identity, addresses[0]); err != nil {
+			// A slow node may have founded it all the same, which the next look shows. Only that same node is ever asked.
+			err := found(ctx, identity, addresses[0])
+			if inDoubt = inDoubt || client.Code(err) == client.Unknown; err != nil && !inDoubt {
 				return err
 			}
 		}
