@@ -36,8 +36,16 @@ func (j *job) probeRetention(ctx context.Context) {
 		}
 		j.ask(ctx, j.goClient(), kindDiff, call)
 	default:
-		j.ask(ctx, j.goClient(), kindShow, Call{})
+		if show := j.ask(ctx, j.goClient(), kindShow, Call{}); show.Code == CodeOK {
+			j.probeNewest(ctx, show.Version)
+		}
 	}
+}
+
+// probeNewest asks about versions that are still there. The slower a job is, the more of those that it knows have expired.
+func (j *job) probeNewest(ctx context.Context, head uint64) {
+	j.ask(ctx, j.goClient(), kindDiff, Call{Path: "d", Pin: max(head, 2) - 1, To: head})
+	j.ask(ctx, j.goClient(), kindLog, Call{Pin: head})
 }
 
 // runPins keeps a version by a snapshot or a read-only transaction, reads it while all around it expires, and lets it go.

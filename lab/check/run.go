@@ -134,6 +134,9 @@ func (r *Run) create(ctx context.Context, load Load, n NamespaceLoad) error {
 	settings := client.Settings{Protection: h.Protection, Copies: h.Copies, Stripe: h.Stripe, BlockSize: blockSizeBytes, KeepVersions: &h.KeepVersions, KeepFor: &h.KeepFor}
 	d, random := r.patient(), r.fork()
 	created, err := d.CreateNamespace(ctx, h.Name, client.CreateOptions{Settings: settings, Replicas: n.Replicas})
+	if err == nil && len(created.Replicas) == 0 {
+		created, err = d.GetNamespace(ctx, h.Name) // Its group had not answered yet.
+	}
 	if err != nil {
 		return err
 	}
