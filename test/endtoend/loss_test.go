@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -204,18 +203,26 @@ func TestCorruptCopiesOfASmallFileNeverReachAClient(t *testing.T) {
 	scene.Put(t, c, "tiles/small", data)
 	corrupt := func(holder string) {
 		t.Helper()
-		found := slices.ContainsFunc(scene.StoreFiles(cluster, holder, "segments"), func(segment string) bool {
-			stored, err := os.ReadFile(segment)
-			must(t, err)
-			at := bytes.Index(stored, data)
-			if at >= 0 {
-				flip(t, segment, int64(at+2500))
+		// A quiet store moves the copy out of its first segment, which is mostly zeros. Only then does it lie still.
+		harness.Eventually(t, holder+" to pack its copy", func() error {
+			segments, _ := filepath.Glob(filepath.Join(cluster.Node(holder).Dir, "store", "segments", "*.segment"))
+			if len(segments) != 1 {
+				return fmt.Errorf("it has the segments %v", segments)
 			}
-			return at >= 0
+			stored, err := os.ReadFile(segments[0])
+			if err != nil {
+				return err
+			}
+			if copies := bytes.Count(stored, data); copies == 0 || len(stored) > (copies+1)*len(data) {
+				return fmt.Errorf("its segment has %d bytes, and %d copies", len(stored), copies)
+			}
+			// A late send may have left it a second copy.
+			for at := bytes.Index(stored, data); at >= 0; at = bytes.Index(stored, data) {
+				flip(t, segments[0], int64(at+2500))
+				clear(stored[:at+len(data)])
+			}
+			return nil
 		})
-		if !found {
-			t.Fatalf("%s is said to hold a copy, and has none on its disk", holder)
-		}
 	}
 	holders := scene.OnlyBlock(t, c, "tiles/small", "3x", 3).Nodes
 	corrupt(holders[0])

@@ -138,6 +138,15 @@ func (r *rig) kill(node uint32) {
 	})
 }
 
+// connect is for a test whose one write must reach all its stores. On a crowded machine a first dial can time out.
+func (r *rig) connect() {
+	for node := range r.opened {
+		eventually(r.t, "the gateway has a link to each store", func() bool {
+			return errs.Is(r.stores.Get(r.t.Context(), r.mesh.Net(node).Self(), block.ShardName{}, 0, make([]byte, 1)), errs.NotFound)
+		})
+	}
+}
+
 // editNode changes a node's record in the gateway's map.
 func (r *rig) editNode(id uint32, edit func(*clusterpb.Node)) {
 	m := r.maps.Map()

@@ -106,6 +106,7 @@ func TestTheLargestBlockSurvivesTwoDeathsWhileWrittenAndThreeAfter(t *testing.T)
 func TestAReceiptIsReplacedWhenTheMapOvertakesIt(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 12)
+	r.connect()
 	var order arrivals
 	release := r.holdDisks(func(node uint32, op errorfs.Op) bool { return isShardSync(op) && order.rank(node) >= 0 })
 	p := r.newSample(stripe(), small)
