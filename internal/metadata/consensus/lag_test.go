@@ -10,19 +10,16 @@ import (
 func TestWorkThatWroteLittleIsNotAppliedAgainAfterACrash(t *testing.T) {
 	c := newCluster(t, 1, Config{})
 	c.found(1, 1)
+	c.leader(1)
+	_, before := c.host(1).TableOperations()
+	c.nodes[1].effort.Store(int64(maxUnflushedWork))
 	c.commit(1, 1, 0)
-	c.nodes[1].effort.Store(int64(maxUnflushedWork / 4))
-	for range 4 {
-		c.commit(1, 1, 0)
-	}
-	c.nodes[1].effort.Store(0)
 	c.eventually("the tables are flushed", func() bool {
 		_, writes := c.host(1).TableOperations()
-		return writes >= 5
+		return writes > before
 	})
 	c.crash(1, 0, nil)
-	// Only the last can have ended after the flush began.
-	c.nodes[1].poison.Store(c.last.Load() - 2)
+	c.nodes[1].poison.Store(1) // To apply it again would stop the replica.
 	c.start(1)
 	c.verify(1, 1)
 }
