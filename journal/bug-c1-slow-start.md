@@ -7,12 +7,13 @@ So did a restart after 75 s of commits that each walked a folder and ended in a 
 
 1. The tables were flushed by bytes alone, so a start applied the log again for as long as that had first taken. They are now also flushed after every 2 s spent in applying.
 2. A leader took entries however far behind it was, and their proposers gave up and sent them again. It now refuses them as `overloaded` while an entry that was committed 2.5 s ago has yet to be applied.
+   A fresh read waits for 6.5 s. With the 2.5 s that it had before, a group that stayed at that limit answered no read for 35 s, in one of three runs that shared four cores.
 3. A replica with a long backlog of short batches counted as sound, so it stood for election and kept the lead. The age of its backlog now counts as trouble, like a slow disk.
-   Such a leader also counts towards its successor's majority, since it still takes entries: it can hand over with the third replica down.
+   Such a leader also counts towards its successor's majority, since it still takes entries: it can hand over with the third replica down. It does not hand over to one that has only just come back.
 4. The Go client did not try again if one more refusal as slow as the last would pass its budget, and so gave up after 22 s of 30. It now uses all of it. Python's always did.
 
 **Tests.** In `consensus`: `TestWorkThatWroteLittleIsNotAppliedAgainAfterACrash`, `TestALeaderThatLagsBeyondAnyAnswerTakesNoMoreEntries` and
-`TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp`. In `client`: `TestSlowRefusalsAreTriedAgainUntilTheBudgetIsSpent`.
+`TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp`, and `TestAFreshReadOutlastsABacklogAtWhichProposalsAreRefused`. In `client`: `TestSlowRefusalsAreTriedAgainUntilTheBudgetIsSpent`.
 
 **Cost.** A busy node writes its tables back more often, in smaller files, and its five generations in memory then hold fewer rows. That was not measured.
 Commits behind an entry that takes over 2.5 s to apply are refused and retried. A call that fails may end one attempt after its budget. No format changed.

@@ -35,7 +35,7 @@ func (h *Host) Fresh(group uint64, done func(err error)) {
 		done(err)
 		return
 	}
-	rd := &read{replica: r, done: done, deadline: time.Now().Add(answerWait)}
+	rd := &read{replica: r, done: done, deadline: time.Now().Add(answerWait + slowWait)}
 	if !h.inbox.postOnBeat(rd.arrive, h.inFlight.requests.Load() == 1) {
 		rd.finish(h.stopped())
 	}

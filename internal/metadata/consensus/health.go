@@ -129,6 +129,10 @@ func (r *replica) handOverIfSick() {
 		if f == nil || p.IsLearner || now > f.report.until || f.report.troubleTicks >= trouble/betterFactor {
 			return
 		}
+		// One that has just come back has not had the time to find how much it has to apply.
+		if f.absentAt > 0 && now-f.absentAt < trouble/betterFactor+reportTicks {
+			return
+		}
 		better++
 		if p.State == tracker.StateReplicate && p.Match >= r.tickCommit && f.report.troubleTicks < least {
 			best, least = ReplicaID(number), f.report.troubleTicks

@@ -46,6 +46,7 @@ type follower struct {
 	lap         lap
 	snapshot    outgoingSnapshot
 	report      report
+	absentAt    uint64 // the last tick at which it was
 
 	// The last large append: the index that it followed, and the tick until which it may be on its way.
 	largeAfter, largeUntil uint64
@@ -244,7 +245,7 @@ func (r *replica) survey() (s survey) {
 		streaming := f.snapshot.cancel != nil
 		suspect := f.silentTicks > 2*heartbeatTicks && r.host.loop.peer(id.Peer()).suspect
 		if !streaming && (suspect || f.silentTicks > absentTicks) {
-			s.absent = append(s.absent, id)
+			s.absent, f.absentAt = append(s.absent, id), r.host.loop.ticks
 			return
 		}
 		s.restless = s.restless || !f.idle

@@ -40,8 +40,8 @@ func (r *replica) lagTicks() uint64 {
 	return r.host.loop.ticks - r.lag.marks[0].tick
 }
 
-// lagsTooFar says that fresh reads are being given up on. More entries would only keep that so: their proposers would be
-// given up on too, and send them again, and the backlog would grow for as long as the load lasted.
+// lagsTooFar says that with more entries, proposals and fresh reads would soon be given up on. Their callers would send
+// them again, and the backlog would grow for as long as the load lasted.
 func (r *replica) lagsTooFar() bool {
 	return time.Duration(r.lagTicks())*r.host.config.Tick > answerWait
 }

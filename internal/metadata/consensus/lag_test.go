@@ -55,3 +55,22 @@ func TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp(t *testing.
 	c.nodes[slow].effort.Store(0)
 	c.verify(1, slow, quick)
 }
+
+func TestAFreshReadOutlastsABacklogAtWhichProposalsAreRefused(t *testing.T) {
+	c := newCluster(t, 1, Config{})
+	c.found(1, 1)
+	c.commit(1, 1, 0)
+	release := c.hangApplies(1)
+	defer release()
+	c.begin(1, 1, 0)
+	r, committed := c.host(1).replica(1), false
+	c.eventually("the command is committed", func() bool {
+		c.onLoop(1, func() { committed = r.commit > r.seen.Index })
+		return committed
+	})
+	done, asked := make(chan error, 1), time.Now()
+	c.host(1).Fresh(1, func(err error) { done <- err })
+	c.onLoop(1, func() { r.reads.expire(asked.Add(2 * answerWait)) })
+	release()
+	must(t, <-done)
+}

@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// answerWait is how long a proposal or a fresh read waits, give or take a tick.
+	// answerWait is how long a proposal waits, give or take a tick.
 	answerWait = 2500 * time.Millisecond
-	// slowCommitWait is added for a command that is in the log, while its leader leads. It may have to wait out one sync
-	// and then its own, and if it were given up and sent again it would take as long again.
-	slowCommitWait = 4 * time.Second
+	// slowWait is added for a command that is in the log, while its leader leads. It may have to wait out one sync
+	// and then its own, and if it were given up and sent again it would take as long again. A fresh read waits as long, for all
+	// that entered the log before the leader began to refuse (lag.go).
+	slowWait = 4 * time.Second
 	// successorTicks is how long a proposal outlives its leader's term, in case the next leader commits it.
 	successorTicks = 6
 
@@ -87,7 +88,7 @@ func (h *Host) Propose(group uint64, command []byte, done func(result any, err e
 		done(nil, errs.New(errs.Invalid, "a command must have 1 to %d bytes, not %d", MaxCommandBytes, len(command)))
 		return
 	}
-	h.submit(group, &proposal{kind: raftpb.EntryNormal, data: command, done: done, grace: slowCommitWait})
+	h.submit(group, &proposal{kind: raftpb.EntryNormal, data: command, done: done, grace: slowWait})
 }
 
 func (h *Host) submit(group uint64, p *proposal) {
