@@ -15,6 +15,8 @@ const (
 	// minHashedBytes is the smallest file that is read a second time in the hope of not sending it.
 	minHashedBytes = 64 << 10
 	maxFindBlocks  = 500
+	// The stores read the blocks that they are asked about, and those that they have no time for count as missing.
+	maxFindBytes = 256 << 20
 )
 
 // skips holds, by the index of its change, the blocks of each file that need not be sent whole.
@@ -107,10 +109,15 @@ func isCut(blocks []Block, size, blockSize int64) bool {
 }
 
 func (c *Client) keepAllFound(ctx context.Context, namespace, protection string, blocks []*Block) error {
-	for batch := range slices.Chunk(blocks, maxFindBlocks) {
-		if err := c.keepFound(ctx, namespace, protection, batch); err != nil {
+	for len(blocks) > 0 {
+		n, bytes := 1, blocks[0].Size
+		for ; n < min(len(blocks), maxFindBlocks) && bytes+blocks[n].Size <= maxFindBytes; n++ {
+			bytes += blocks[n].Size
+		}
+		if err := c.keepFound(ctx, namespace, protection, blocks[:n]); err != nil {
 			return err
 		}
+		blocks = blocks[n:]
 	}
 	return nil
 }

@@ -66,7 +66,8 @@ func (g *Gateway) ListLost(ctx context.Context, r *varvepb.ListLostRequest) (*va
 	return answer.GetLost(), err
 }
 
-// FindBlocks says which blocks a publish could leave out just now.
+// FindBlocks says which blocks a publish could leave out just now. The stores read them first, so that to upload a file
+// again heals it, even of damage that nobody has met yet.
 func (g *Gateway) FindBlocks(ctx context.Context, r *varvepb.FindBlocksRequest) (*varvepb.FindBlocksResponse, error) {
 	find := &pb.Find{Protection: r.Protection}
 	for _, public := range r.Blocks {
@@ -76,8 +77,21 @@ func (g *Gateway) FindBlocks(ctx context.Context, r *varvepb.FindBlocksRequest) 
 		}
 		find.Blocks = append(find.Blocks, b)
 	}
-	answer, err := g.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_Find{Find: find}})
-	return &varvepb.FindBlocksResponse{Found: answer.GetFound()}, err
+	ns, err := g.lookup(ctx, r.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := g.askAdmitted(ctx, ns, &pb.Query{Op: &pb.Query_Find{Find: find}})
+	if err != nil {
+		return nil, err
+	}
+	sound := g.packs.Verify(ctx, ns.Id, answer.Places)
+	for i, found := range answer.Found {
+		if found {
+			answer.Found[i], sound = sound[0], sound[1:]
+		}
+	}
+	return &varvepb.FindBlocksResponse{Found: answer.Found}, nil
 }
 
 // ParseBlock reads a client's description of a block.

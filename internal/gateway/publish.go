@@ -76,6 +76,10 @@ type Publish struct {
 	changes     []*pb.Change
 	blocks      int
 	changeBytes int64
+	// unconfirmed says why the stores do not vouch for what it reuses.
+	unconfirmed *errs.Error
+	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
+	fresh bool
 
 	upload *upload // nil until the first put
 	spill  *held   // nil until it is needed
@@ -165,12 +169,13 @@ func (p *Publish) makeRoom(bytes int64) error {
 
 // takePiece waits for every shard's receipt, and returns the piece as a command's.
 func (p *Publish) takePiece() (piece *pb.Commit, err error) {
-	piece = &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Transaction: p.to.Transaction}
+	piece = &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Transaction: p.to.Transaction, Unconfirmed: p.unconfirmed}
 	if p.upload != nil {
+		p.fresh, p.upload.skipped = !p.upload.began, nil
 		piece.Packs, err = p.upload.flush()
 	}
 	p.g.changes.Give(p.flow, p.changeBytes)
-	p.changes, p.blocks, p.changeBytes = nil, 0, 0
+	p.changes, p.blocks, p.changeBytes, p.unconfirmed = nil, 0, 0, nil
 	return piece, err
 }
 
@@ -192,12 +197,15 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 		return nil, err
 	}
 	w.id, options = r.id, logged(p.ctx, options)
-	if p.small() {
+	spills := p.spill != nil || p.to.Transaction == "" && p.blocks > pieceBlocks
+	if err := p.confirmPiece(spills); err != nil {
+		return nil, err
+	}
+	if p.small() && p.unconfirmed == nil {
 		if result, err := p.commitInBatch(r, options); result != nil || err != nil {
 			return r.conclude(p.ctx, result, err)
 		}
 	}
-	spills := p.spill != nil || p.to.Transaction == "" && p.blocks > pieceBlocks
 	piece, err := p.takePiece()
 	if err != nil {
 		return nil, r.doubt.Explain(err)
@@ -216,11 +224,16 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err := p.stage(piece); err != nil {
 		return nil, r.doubt.Explain(err)
 	}
+	commit := &pb.CommitTransaction{Transaction: p.spill.ref, Options: options}
+	// A piece that only proved too large has been confirmed already.
+	if spills {
+		if err := r.confirmTransaction(p.ctx, commit); err != nil {
+			return nil, r.doubt.Explain(err)
+		}
+	}
 	// From here on the log sees the spill through, or ends it. If the log never hears of the commit, it expires.
 	p.spill.leave()
-	return r.decide(p.ctx, &pb.Command{Op: &pb.Command_CommitTransaction{
-		CommitTransaction: &pb.CommitTransaction{Transaction: p.spill.ref, Options: options},
-	}})
+	return r.decide(p.ctx, &pb.Command{Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
 }
 
 // send proposes a piece until its packs have passed the gate, or cannot.
@@ -234,7 +247,10 @@ func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
 		piece.Changes = nil
 	}
 	for round := 1; ; round++ {
-		result, err := r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
+		result, err := p.confirmUploads(piece.Packs), error(nil)
+		if result == nil {
+			result, err = r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
+		}
 		if err != nil || len(result.Refusals) == 0 || round == maxGateRounds {
 			return result, err
 		}
@@ -287,6 +303,9 @@ func ownFailure(err error) error {
 }
 
 func (p *Publish) spillPiece() error {
+	if err := p.confirmPiece(true); err != nil {
+		return err
+	}
 	piece, err := p.takePiece()
 	if err != nil {
 		return err
@@ -319,7 +338,7 @@ func (p *Publish) Close() {
 	p.g.changes.Give(p.flow, p.changeBytes)
 }
 
-// rewrite replaces the packs that the gate turned away. It takes a new lease, since the old one may
+// rewrite replaces the packs that the gate turned away, or that their stores did not confirm. It takes a new lease, since the old one may
 // be what was wrong, and keeps the old one for the packs that passed.
 func (u *upload) rewrite(packs []*blockpb.Pack, refusals []*pb.Refusal) error {
 	u.lease.Retire()

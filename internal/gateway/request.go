@@ -124,6 +124,11 @@ func (g *Gateway) decide(ctx context.Context, name string, command *pb.Command) 
 		return nil, err
 	}
 	w := write{began: time.Now(), ns: ns, id: r.id, settle: command.GetSettle() != nil}
+	if commit := command.GetCommitTransaction(); commit != nil {
+		if err := r.confirmTransaction(ctx, commit); err != nil {
+			return nil, g.records.write(ctx, w, nil, err)
+		}
+	}
 	work := g.commits.Begin(flow)
 	outcome, err := r.decide(ctx, command)
 	work.End(served(err))

@@ -33,6 +33,9 @@ type rig struct {
 	*Gateway
 	t    *testing.T
 	mesh *transporttest.Mesh
+	// disks and dirs are the stores', by node.
+	disks map[uint32]*store.Store
+	dirs  map[uint32]string
 }
 
 func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *rig {
@@ -41,16 +44,18 @@ func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *
 	must(t, err)
 	ns := &clusterpb.Namespace{Id: 1 << 40, Name: tiles, FirstSettings: settings, Epoch: 1}
 	first := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1, Namespaces: []*clusterpb.Namespace{ns}}
+	disks, dirs := map[uint32]*store.Store{}, map[uint32]string{}
 	for id := uint32(1); id < gatewayNode; id++ {
 		first.Nodes = append(first.Nodes, &clusterpb.Node{
 			Id: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 4), Store: id <= stores, Incarnation: 1, FreeBytes: 1 << 40, Epoch: 1,
 		})
 		var role io.Closer
 		if id <= stores {
-			s, err := store.Open(store.Config{FS: vfs.Default, Dir: t.TempDir(), Log: log})
+			dirs[id] = t.TempDir()
+			s, err := store.Open(store.Config{FS: vfs.Default, Dir: dirs[id], Log: log})
 			must(t, err)
 			s.Serve(mesh.Net(id))
-			role = s
+			role, disks[id] = s, s
 		} else {
 			ns.Founders = append(ns.Founders, uint64(consensus.NewReplicaID(mesh.Net(id).Self(), 1)))
 			role, err = meta.Open(meta.Config{FS: vfs.NewMem(), Dir: "meta", Net: mesh.Net(id), Maps: maps, Log: log, MaxLogBytes: 64 << 20})
@@ -63,7 +68,7 @@ func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *
 	net := mesh.Net(gatewayNode)
 	g := New(Config{Net: net, Maps: maps, Meta: meta.NewClient(net, maps), LeaseLife: leaseLife, Log: log})
 	t.Cleanup(g.Close)
-	return &rig{g, t, mesh}
+	return &rig{g, t, mesh, disks, dirs}
 }
 
 func must(t testing.TB, err error) {

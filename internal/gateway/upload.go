@@ -60,6 +60,8 @@ type upload struct {
 	burst burst
 	// began is set once some bytes have gone into a pack.
 	began bool
+	// skipped are the piece's blocks that the sender has left out.
+	skipped []*blockpb.Block
 
 	writes     sync.WaitGroup
 	writing    context.Context
@@ -134,6 +136,9 @@ func (u *upload) file(path string, size *uint64, content Content) ([]*blockpb.Bl
 		var skipped *blockpb.Block
 		if ended {
 			skipped = content.Skipped()
+		}
+		if skipped != nil {
+			u.skipped = append(u.skipped, skipped)
 		}
 		for _, b := range []*blockpb.Block{b, skipped} {
 			if b == nil {

@@ -77,6 +77,62 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{0}
 }
 
+type ListReferences_Of int32
+
+const (
+	// The blocks that `changes` put, and the files that they copy, move or restore.
+	ListReferences_OF_CHANGES ListReferences_Of = 0
+	// The transaction's intents. While it has jobs, the answer has only those.
+	ListReferences_OF_TRANSACTION ListReferences_Of = 1
+	// Its intents, whatever its jobs.
+	ListReferences_OF_INTENTS ListReferences_Of = 2
+	// The files of its base that "ours" would put back.
+	ListReferences_OF_OVERRIDDEN ListReferences_Of = 3
+)
+
+// Enum value maps for ListReferences_Of.
+var (
+	ListReferences_Of_name = map[int32]string{
+		0: "OF_CHANGES",
+		1: "OF_TRANSACTION",
+		2: "OF_INTENTS",
+		3: "OF_OVERRIDDEN",
+	}
+	ListReferences_Of_value = map[string]int32{
+		"OF_CHANGES":     0,
+		"OF_TRANSACTION": 1,
+		"OF_INTENTS":     2,
+		"OF_OVERRIDDEN":  3,
+	}
+)
+
+func (x ListReferences_Of) Enum() *ListReferences_Of {
+	p := new(ListReferences_Of)
+	*p = x
+	return p
+}
+
+func (x ListReferences_Of) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListReferences_Of) Descriptor() protoreflect.EnumDescriptor {
+	return file_namespacepb_commands_proto_enumTypes[1].Descriptor()
+}
+
+func (ListReferences_Of) Type() protoreflect.EnumType {
+	return &file_namespacepb_commands_proto_enumTypes[1]
+}
+
+func (x ListReferences_Of) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListReferences_Of.Descriptor instead.
+func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32, 0}
+}
+
 // Entry is a Command as its leader stamped it.
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -588,8 +644,10 @@ type Commit struct {
 	Packs      []*blockpb.Pack `protobuf:"bytes,2,rep,name=packs,proto3" json:"packs,omitempty"`
 	Protection string          `protobuf:"bytes,3,opt,name=protection,proto3" json:"protection,omitempty"`
 	// Without the request's ID, which the command has.
-	Options       *varvepb.CommitOptions `protobuf:"bytes,7,opt,name=options,proto3" json:"options,omitempty"`
-	Transaction   string                 `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Options     *varvepb.CommitOptions `protobuf:"bytes,7,opt,name=options,proto3" json:"options,omitempty"`
+	Transaction string                 `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The stores have not confirmed some block that the commit reuses. This is its answer, unless it has one for another reason.
+	Unconfirmed   *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,10 +717,17 @@ func (x *Commit) GetTransaction() string {
 	return ""
 }
 
+func (x *Commit) GetUnconfirmed() *varvepb.Error {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The bytes of all the commits. If the gate turns any away, none enters, and the commits that need them are told to send their bytes.
+	// The bytes of all the commits. If the gate turns any away, none enters, and the commits that brought them are told to send their bytes.
 	Packs      []*blockpb.Pack `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
 	Protection string          `protobuf:"bytes,2,opt,name=protection,proto3" json:"protection,omitempty"`
 	// Each is a Commit with a request ID.
@@ -826,10 +891,12 @@ func (x *Begin) GetBranch() string {
 }
 
 type CommitTransaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Options       *varvepb.CommitOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
-	OnConflict    string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Options     *varvepb.CommitOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	OnConflict  string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
+	// As for a Commit.
+	Unconfirmed   *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +950,13 @@ func (x *CommitTransaction) GetOnConflict() string {
 		return x.OnConflict
 	}
 	return ""
+}
+
+func (x *CommitTransaction) GetUnconfirmed() *varvepb.Error {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
 }
 
 type Renew struct {
@@ -2049,6 +2123,7 @@ type Query struct {
 	//	*Query_ListObjects
 	//	*Query_ListParts
 	//	*Query_ListUploads
+	//	*Query_ListReferences
 	Op            isQuery_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2251,6 +2326,15 @@ func (x *Query) GetListUploads() *ListUploads {
 	return nil
 }
 
+func (x *Query) GetListReferences() *ListReferences {
+	if x != nil {
+		if x, ok := x.Op.(*Query_ListReferences); ok {
+			return x.ListReferences
+		}
+	}
+	return nil
+}
+
 type isQuery_Op interface {
 	isQuery_Op()
 }
@@ -2323,6 +2407,10 @@ type Query_ListUploads struct {
 	ListUploads *ListUploads `protobuf:"bytes,32,opt,name=list_uploads,json=listUploads,proto3,oneof"`
 }
 
+type Query_ListReferences struct {
+	ListReferences *ListReferences `protobuf:"bytes,65,opt,name=list_references,json=listReferences,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -2356,6 +2444,8 @@ func (*Query_ListObjects) isQuery_Op() {}
 func (*Query_ListParts) isQuery_Op() {}
 
 func (*Query_ListUploads) isQuery_Op() {}
+
+func (*Query_ListReferences) isQuery_Op() {}
 
 // Locate finds a file, and the places of the blocks that cover a range of it, or of the first of them.
 type Locate struct {
@@ -2708,6 +2798,188 @@ func (x *Find) GetBlocks() []*blockpb.Block {
 	return nil
 }
 
+// ListReferences finds the packs that a commit would publish references to, so that their stores can be asked first (rule 3).
+// It passes over whatever the commit itself would fail to find.
+type ListReferences struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Of          ListReferences_Of      `protobuf:"varint,1,opt,name=of,proto3,enum=varve.namespace.ListReferences_Of" json:"of,omitempty"`
+	Transaction string                 `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Changes     []*Change              `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The file to begin with, and its block.
+	From      string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	FromBlock uint32 `protobuf:"varint,5,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
+	// The request that is to commit the transaction. If the log is at work on that already, there is nothing to find.
+	Request       *varvepb.RequestId `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReferences) Reset() {
+	*x = ListReferences{}
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReferences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReferences) ProtoMessage() {}
+
+func (x *ListReferences) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
+func (*ListReferences) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListReferences) GetOf() ListReferences_Of {
+	if x != nil {
+		return x.Of
+	}
+	return ListReferences_OF_CHANGES
+}
+
+func (x *ListReferences) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
+}
+
+func (x *ListReferences) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListReferences) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ListReferences) GetFromBlock() uint32 {
+	if x != nil {
+		return x.FromBlock
+	}
+	return 0
+}
+
+func (x *ListReferences) GetRequest() *varvepb.RequestId {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type References struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Packs []*blockpb.Pack        `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
+	// For each pack, a file that lies in it.
+	Paths []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// If there is more, it begins after so many of the changes, at this file and block.
+	More          bool      `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	ChangesDone   uint32    `protobuf:"varint,4,opt,name=changes_done,json=changesDone,proto3" json:"changes_done,omitempty"`
+	From          string    `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	FromBlock     uint32    `protobuf:"varint,6,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
+	Jobs          []*Change `protobuf:"bytes,7,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *References) Reset() {
+	*x = References{}
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *References) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*References) ProtoMessage() {}
+
+func (x *References) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use References.ProtoReflect.Descriptor instead.
+func (*References) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *References) GetPacks() []*blockpb.Pack {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *References) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *References) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *References) GetChangesDone() uint32 {
+	if x != nil {
+		return x.ChangesDone
+	}
+	return 0
+}
+
+func (x *References) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *References) GetFromBlock() uint32 {
+	if x != nil {
+		return x.FromBlock
+	}
+	return 0
+}
+
+func (x *References) GetJobs() []*Change {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 type ListTransactions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Branches      bool                   `protobuf:"varint,1,opt,name=branches,proto3" json:"branches,omitempty"`
@@ -2717,7 +2989,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +3001,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +3014,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -2763,7 +3035,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +3047,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +3060,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -2819,7 +3091,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3103,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3116,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -2899,7 +3171,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3183,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3196,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -2956,7 +3228,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3240,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3253,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -3031,7 +3303,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3315,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3328,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -3122,7 +3394,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3406,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3419,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -3188,7 +3460,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3472,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3485,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -3267,7 +3539,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3551,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3564,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -3351,7 +3623,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3635,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3648,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -3435,7 +3707,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3719,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3732,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -3499,7 +3771,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3783,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3796,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -3573,7 +3845,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3857,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3870,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -3623,7 +3895,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3907,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3920,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 type ListSnapshots struct {
@@ -3660,7 +3932,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3944,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3957,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -3710,7 +3982,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3994,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +4007,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -3773,7 +4045,7 @@ type Answer struct {
 	Transactions *varvepb.ListTransactionsResponse `protobuf:"bytes,10,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	// One for each name.
 	Verdicts []Verdict `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=varve.namespace.Verdict" json:"verdicts,omitempty"`
-	// The live blocks of the packs that a Survey found, each pack's together and in order.
+	// The live blocks of the packs that a Survey found, each pack's together and in order. Or those that a Find found.
 	Places []*blockpb.Place `protobuf:"bytes,12,rep,name=places,proto3" json:"places,omitempty"`
 	// The transaction that the query names is due for renewal, whatever the answer.
 	Renew bool `protobuf:"varint,13,opt,name=renew,proto3" json:"renew,omitempty"`
@@ -3786,14 +4058,15 @@ type Answer struct {
 	Objects     *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
 	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
-	Voters        []uint64 `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Voters        []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	References    *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +4078,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +4091,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -3968,6 +4241,13 @@ func (x *Answer) GetVoters() []uint64 {
 	return nil
 }
 
+func (x *Answer) GetReferences() *References {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -3989,7 +4269,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4281,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4294,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -4114,7 +4394,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4406,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4419,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -4309,7 +4589,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xdf\x01\n" +
+	"\x02op\"\x92\x02\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -4317,7 +4597,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"protection\x18\x03 \x01(\tR\n" +
 	"protection\x121\n" +
 	"\aoptions\x18\a \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12 \n" +
-	"\vtransaction\x18\b \x01(\tR\vtransactionJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\vtransaction\x18\b \x01(\tR\vtransaction\x121\n" +
+	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmedJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
@@ -4332,12 +4613,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x05 \x01(\x04R\x04salt\x12/\n" +
 	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
-	"\x06branch\x18\x11 \x01(\tR\x06branch\"\x89\x01\n" +
+	"\x06branch\x18\x11 \x01(\tR\x06branch\"\xbc\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
 	"\von_conflict\x18\x03 \x01(\tR\n" +
-	"onConflict\")\n" +
+	"onConflict\x121\n" +
+	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
 	"\x05Renew\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\")\n" +
 	"\x05Abort\x12 \n" +
@@ -4410,7 +4692,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe9\a\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xb5\b\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -4431,7 +4713,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\flist_objects\x18\x1e \x01(\v2\x1c.varve.namespace.ListObjectsH\x00R\vlistObjects\x12;\n" +
 	"\n" +
 	"list_parts\x18\x1f \x01(\v2\x1a.varve.namespace.ListPartsH\x00R\tlistParts\x12A\n" +
-	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploadsB\x04\n" +
+	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploads\x12J\n" +
+	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferencesB\x04\n" +
 	"\x02op\"\xac\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
@@ -4460,7 +4743,32 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\".\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xc8\x02\n" +
+	"\x0eListReferences\x122\n" +
+	"\x02of\x18\x01 \x01(\x0e2\".varve.namespace.ListReferences.OfR\x02of\x12 \n" +
+	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
+	"\achanges\x18\x03 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"from_block\x18\x05 \x01(\rR\tfromBlock\x12-\n" +
+	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\"K\n" +
+	"\x02Of\x12\x0e\n" +
+	"\n" +
+	"OF_CHANGES\x10\x00\x12\x12\n" +
+	"\x0eOF_TRANSACTION\x10\x01\x12\x0e\n" +
+	"\n" +
+	"OF_INTENTS\x10\x02\x12\x11\n" +
+	"\rOF_OVERRIDDEN\x10\x03\"\xe2\x01\n" +
+	"\n" +
+	"References\x12'\n" +
+	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12!\n" +
+	"\fchanges_done\x18\x04 \x01(\rR\vchangesDone\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"from_block\x18\x06 \x01(\rR\tfromBlock\x12+\n" +
+	"\x04jobs\x18\a \x03(\v2\x17.varve.namespace.ChangeR\x04jobs\".\n" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
@@ -4547,7 +4855,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xe3\a\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xa0\b\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -4574,7 +4882,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"recodables\x122\n" +
 	"\aobjects\x18\x1e \x01(\v2\x18.varve.namespace.ListingR\aobjects\x12)\n" +
 	"\x04weak\x18# \x01(\v2\x15.varve.namespace.WeakR\x04weak\x12\x16\n" +
-	"\x06voters\x18, \x03(\x06R\x06voters\"\xb5\x02\n" +
+	"\x06voters\x18, \x03(\x06R\x06voters\x12;\n" +
+	"\n" +
+	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
+	"references\"\xb5\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -4627,213 +4938,225 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 	return file_namespacepb_commands_proto_rawDescData
 }
 
-var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
-	(*Entry)(nil),                            // 1: varve.namespace.Entry
-	(*Command)(nil),                          // 2: varve.namespace.Command
-	(*Commit)(nil),                           // 3: varve.namespace.Commit
-	(*Batch)(nil),                            // 4: varve.namespace.Batch
-	(*Begin)(nil),                            // 5: varve.namespace.Begin
-	(*CommitTransaction)(nil),                // 6: varve.namespace.CommitTransaction
-	(*Renew)(nil),                            // 7: varve.namespace.Renew
-	(*Abort)(nil),                            // 8: varve.namespace.Abort
-	(*Advance)(nil),                          // 9: varve.namespace.Advance
-	(*Swap)(nil),                             // 10: varve.namespace.Swap
-	(*Repair)(nil),                           // 11: varve.namespace.Repair
-	(*Replacement)(nil),                      // 12: varve.namespace.Replacement
-	(*Report)(nil),                           // 13: varve.namespace.Report
-	(*Mended)(nil),                           // 14: varve.namespace.Mended
-	(*Raised)(nil),                           // 15: varve.namespace.Raised
-	(*Checked)(nil),                          // 16: varve.namespace.Checked
-	(*Change)(nil),                           // 17: varve.namespace.Change
-	(*Settle)(nil),                           // 18: varve.namespace.Settle
-	(*CreateSnapshot)(nil),                   // 19: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 20: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 21: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 22: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 23: varve.namespace.TellStores
-	(*Seal)(nil),                             // 24: varve.namespace.Seal
-	(*Result)(nil),                           // 25: varve.namespace.Result
-	(*Refusal)(nil),                          // 26: varve.namespace.Refusal
-	(*Query)(nil),                            // 27: varve.namespace.Query
-	(*Locate)(nil),                           // 28: varve.namespace.Locate
-	(*List)(nil),                             // 29: varve.namespace.List
-	(*Log)(nil),                              // 30: varve.namespace.Log
-	(*Diff)(nil),                             // 31: varve.namespace.Diff
-	(*Find)(nil),                             // 32: varve.namespace.Find
-	(*ListTransactions)(nil),                 // 33: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 34: varve.namespace.Judge
-	(*Survey)(nil),                           // 35: varve.namespace.Survey
-	(*PackOffset)(nil),                       // 36: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 37: varve.namespace.Weak
-	(*Recodable)(nil),                        // 38: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 39: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 40: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 41: varve.namespace.Inspection
-	(*Need)(nil),                             // 42: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 43: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 44: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 45: varve.namespace.Inventories
-	(*Describe)(nil),                         // 46: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 47: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 48: varve.namespace.Census
-	(*Answer)(nil),                           // 49: varve.namespace.Answer
-	(*Located)(nil),                          // 50: varve.namespace.Located
-	(*Counted)(nil),                          // 51: varve.namespace.Counted
-	nil,                                      // 52: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 53: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 54: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 55: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 56: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 57: varve.v1.CommitOptions
-	(Transaction_Kind)(0),                    // 58: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 59: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 60: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 61: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 62: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 63: varve.block.Block
-	(*Object)(nil),                           // 64: varve.namespace.Object
-	(Reuse)(0),                               // 65: varve.namespace.Reuse
-	(*Store)(nil),                            // 66: varve.namespace.Store
-	(*varvepb.Error)(nil),                    // 67: varve.v1.Error
-	(*varvepb.Outcome)(nil),                  // 68: varve.v1.Outcome
-	(*Lease)(nil),                            // 69: varve.namespace.Lease
-	(*Header)(nil),                           // 70: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 71: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 72: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 73: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 74: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 75: varve.namespace.ListUploads
-	(Detail)(0),                              // 76: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 77: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 78: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 79: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 80: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 81: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 82: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 83: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 84: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 85: varve.namespace.Listing
-	(*varvepb.File)(nil),                     // 86: varve.v1.File
+	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
+	(*Entry)(nil),                            // 2: varve.namespace.Entry
+	(*Command)(nil),                          // 3: varve.namespace.Command
+	(*Commit)(nil),                           // 4: varve.namespace.Commit
+	(*Batch)(nil),                            // 5: varve.namespace.Batch
+	(*Begin)(nil),                            // 6: varve.namespace.Begin
+	(*CommitTransaction)(nil),                // 7: varve.namespace.CommitTransaction
+	(*Renew)(nil),                            // 8: varve.namespace.Renew
+	(*Abort)(nil),                            // 9: varve.namespace.Abort
+	(*Advance)(nil),                          // 10: varve.namespace.Advance
+	(*Swap)(nil),                             // 11: varve.namespace.Swap
+	(*Repair)(nil),                           // 12: varve.namespace.Repair
+	(*Replacement)(nil),                      // 13: varve.namespace.Replacement
+	(*Report)(nil),                           // 14: varve.namespace.Report
+	(*Mended)(nil),                           // 15: varve.namespace.Mended
+	(*Raised)(nil),                           // 16: varve.namespace.Raised
+	(*Checked)(nil),                          // 17: varve.namespace.Checked
+	(*Change)(nil),                           // 18: varve.namespace.Change
+	(*Settle)(nil),                           // 19: varve.namespace.Settle
+	(*CreateSnapshot)(nil),                   // 20: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 21: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 22: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 23: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 24: varve.namespace.TellStores
+	(*Seal)(nil),                             // 25: varve.namespace.Seal
+	(*Result)(nil),                           // 26: varve.namespace.Result
+	(*Refusal)(nil),                          // 27: varve.namespace.Refusal
+	(*Query)(nil),                            // 28: varve.namespace.Query
+	(*Locate)(nil),                           // 29: varve.namespace.Locate
+	(*List)(nil),                             // 30: varve.namespace.List
+	(*Log)(nil),                              // 31: varve.namespace.Log
+	(*Diff)(nil),                             // 32: varve.namespace.Diff
+	(*Find)(nil),                             // 33: varve.namespace.Find
+	(*ListReferences)(nil),                   // 34: varve.namespace.ListReferences
+	(*References)(nil),                       // 35: varve.namespace.References
+	(*ListTransactions)(nil),                 // 36: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 37: varve.namespace.Judge
+	(*Survey)(nil),                           // 38: varve.namespace.Survey
+	(*PackOffset)(nil),                       // 39: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 40: varve.namespace.Weak
+	(*Recodable)(nil),                        // 41: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 42: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 43: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 44: varve.namespace.Inspection
+	(*Need)(nil),                             // 45: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 46: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 47: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 48: varve.namespace.Inventories
+	(*Describe)(nil),                         // 49: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 50: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 51: varve.namespace.Census
+	(*Answer)(nil),                           // 52: varve.namespace.Answer
+	(*Located)(nil),                          // 53: varve.namespace.Located
+	(*Counted)(nil),                          // 54: varve.namespace.Counted
+	nil,                                      // 55: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 56: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 57: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 58: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 59: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 60: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 61: varve.v1.Error
+	(Transaction_Kind)(0),                    // 62: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 63: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 64: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 65: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 66: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 67: varve.block.Block
+	(*Object)(nil),                           // 68: varve.namespace.Object
+	(Reuse)(0),                               // 69: varve.namespace.Reuse
+	(*Store)(nil),                            // 70: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 71: varve.v1.Outcome
+	(*Lease)(nil),                            // 72: varve.namespace.Lease
+	(*Header)(nil),                           // 73: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 74: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 75: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 76: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 77: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 78: varve.namespace.ListUploads
+	(Detail)(0),                              // 79: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 80: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 81: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 82: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 83: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 84: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 85: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 86: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 87: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 88: varve.namespace.Listing
+	(*varvepb.File)(nil),                     // 89: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	54,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	21,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	22,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	3,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	18,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	19,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	20,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	55,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
-	6,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
-	5,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	8,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	21,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	22,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	23,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	24,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	7,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	9,   // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	10,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	11,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	13,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	14,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	16,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	15,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	4,   // 23: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	17,  // 24: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	56,  // 25: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	57,  // 26: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	56,  // 27: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	2,   // 28: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	58,  // 29: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	59,  // 30: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	57,  // 31: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	56,  // 32: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	60,  // 33: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	12,  // 34: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	60,  // 35: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	61,  // 36: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	61,  // 37: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	44,  // 38: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	62,  // 39: varve.namespace.Change.change:type_name -> varve.v1.Change
-	63,  // 40: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	64,  // 41: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	65,  // 42: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	66,  // 43: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	67,  // 44: varve.namespace.Result.error:type_name -> varve.v1.Error
-	68,  // 45: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	26,  // 46: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	25,  // 47: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	69,  // 48: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	70,  // 49: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	25,  // 50: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	71,  // 51: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	28,  // 52: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	29,  // 53: varve.namespace.Query.list:type_name -> varve.namespace.List
-	46,  // 54: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	47,  // 55: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	48,  // 56: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	30,  // 57: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	31,  // 58: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	32,  // 59: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	33,  // 60: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	34,  // 61: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	35,  // 62: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	40,  // 63: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	43,  // 64: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	72,  // 65: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	73,  // 66: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	74,  // 67: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	75,  // 68: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	76,  // 69: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	63,  // 70: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	60,  // 71: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	38,  // 72: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	36,  // 73: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	60,  // 74: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	71,  // 75: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	36,  // 76: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	55,  // 77: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	60,  // 78: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	60,  // 79: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	55,  // 80: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	42,  // 81: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	52,  // 82: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	56,  // 83: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	53,  // 84: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	44,  // 85: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	66,  // 86: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	67,  // 87: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	50,  // 88: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	77,  // 89: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	78,  // 90: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	79,  // 91: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	51,  // 92: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	80,  // 93: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	81,  // 94: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	82,  // 95: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 96: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	83,  // 97: varve.namespace.Answer.places:type_name -> varve.block.Place
-	41,  // 98: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	45,  // 99: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	84,  // 100: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	39,  // 101: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	85,  // 102: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	37,  // 103: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	86,  // 104: varve.namespace.Located.file:type_name -> varve.v1.File
-	83,  // 105: varve.namespace.Located.places:type_name -> varve.block.Place
-	64,  // 106: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	63,  // 107: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	71,  // 108: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	55,  // 109: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	57,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	22,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	23,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
+	19,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	20,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	21,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	58,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
+	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
+	9,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	22,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	23,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	24,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	25,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	8,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	10,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	11,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	12,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	14,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	15,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	17,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	16,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	5,   // 23: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	18,  // 24: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	59,  // 25: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	60,  // 26: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	61,  // 27: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	59,  // 28: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 29: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	62,  // 30: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	63,  // 31: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	60,  // 32: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	61,  // 33: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	59,  // 34: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	64,  // 35: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	13,  // 36: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	64,  // 37: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	65,  // 38: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	65,  // 39: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	47,  // 40: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	66,  // 41: varve.namespace.Change.change:type_name -> varve.v1.Change
+	67,  // 42: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	68,  // 43: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	69,  // 44: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	70,  // 45: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	61,  // 46: varve.namespace.Result.error:type_name -> varve.v1.Error
+	71,  // 47: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	27,  // 48: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	26,  // 49: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	72,  // 50: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	73,  // 51: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	26,  // 52: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	74,  // 53: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	29,  // 54: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	30,  // 55: varve.namespace.Query.list:type_name -> varve.namespace.List
+	49,  // 56: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	50,  // 57: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	51,  // 58: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	31,  // 59: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	32,  // 60: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	33,  // 61: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	36,  // 62: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	37,  // 63: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	38,  // 64: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	43,  // 65: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	46,  // 66: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	75,  // 67: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	76,  // 68: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	77,  // 69: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	78,  // 70: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	34,  // 71: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	79,  // 72: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	67,  // 73: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 74: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	18,  // 75: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	57,  // 76: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	59,  // 77: varve.namespace.References.packs:type_name -> varve.block.Pack
+	18,  // 78: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	64,  // 79: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	41,  // 80: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	39,  // 81: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	64,  // 82: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	74,  // 83: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	39,  // 84: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	58,  // 85: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	64,  // 86: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	64,  // 87: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	58,  // 88: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	45,  // 89: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	55,  // 90: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	59,  // 91: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	56,  // 92: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	47,  // 93: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	70,  // 94: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	61,  // 95: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	53,  // 96: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	80,  // 97: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	81,  // 98: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	82,  // 99: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	54,  // 100: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	83,  // 101: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	84,  // 102: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	85,  // 103: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 104: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	86,  // 105: varve.namespace.Answer.places:type_name -> varve.block.Place
+	44,  // 106: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	48,  // 107: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	87,  // 108: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	42,  // 109: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	88,  // 110: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	40,  // 111: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	35,  // 112: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	89,  // 113: varve.namespace.Located.file:type_name -> varve.v1.File
+	86,  // 114: varve.namespace.Located.places:type_name -> varve.block.Place
+	68,  // 115: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	67,  // 116: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	74,  // 117: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	58,  // 118: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	119, // [119:119] is the sub-list for method output_type
+	119, // [119:119] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -4885,15 +5208,16 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListObjects)(nil),
 		(*Query_ListParts)(nil),
 		(*Query_ListUploads)(nil),
+		(*Query_ListReferences)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[50].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   53,
+			NumEnums:      2,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

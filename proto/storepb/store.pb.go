@@ -417,7 +417,11 @@ type Lacks struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
 	// At most 4,096, end to end.
-	Names         []byte `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
+	Names []byte `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
+	// A shard that the store has found corrupt counts as lacking.
+	Sound bool `protobuf:"varint,65,opt,name=sound,proto3" json:"sound,omitempty"`
+	// With `sound`, none or one for each name: a range that the store reads, and checks against its sums, before it answers.
+	Spans         []*Span `protobuf:"bytes,66,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +470,72 @@ func (x *Lacks) GetNames() []byte {
 	return nil
 }
 
+func (x *Lacks) GetSound() bool {
+	if x != nil {
+		return x.Sound
+	}
+	return false
+}
+
+func (x *Lacks) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint32                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_storepb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_storepb_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_storepb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Span) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Span) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // Lacking answers Lacks.
 type Lacking struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -477,7 +547,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +559,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[7]
+	mi := &file_storepb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +572,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{7}
+	return file_storepb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lacking) GetFormat() uint32 {
@@ -531,7 +601,7 @@ type GetMany struct {
 
 func (x *GetMany) Reset() {
 	*x = GetMany{}
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +613,7 @@ func (x *GetMany) String() string {
 func (*GetMany) ProtoMessage() {}
 
 func (x *GetMany) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[8]
+	mi := &file_storepb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +626,7 @@ func (x *GetMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMany.ProtoReflect.Descriptor instead.
 func (*GetMany) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{8}
+	return file_storepb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetMany) GetFormat() uint32 {
@@ -585,7 +655,7 @@ type ManyPieces struct {
 
 func (x *ManyPieces) Reset() {
 	*x = ManyPieces{}
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +667,7 @@ func (x *ManyPieces) String() string {
 func (*ManyPieces) ProtoMessage() {}
 
 func (x *ManyPieces) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[9]
+	mi := &file_storepb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +680,7 @@ func (x *ManyPieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManyPieces.ProtoReflect.Descriptor instead.
 func (*ManyPieces) Descriptor() ([]byte, []int) {
-	return file_storepb_store_proto_rawDescGZIP(), []int{9}
+	return file_storepb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ManyPieces) GetFormat() uint32 {
@@ -638,7 +708,7 @@ type Listing_Shard struct {
 
 func (x *Listing_Shard) Reset() {
 	*x = Listing_Shard{}
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +720,7 @@ func (x *Listing_Shard) String() string {
 func (*Listing_Shard) ProtoMessage() {}
 
 func (x *Listing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_storepb_store_proto_msgTypes[10]
+	mi := &file_storepb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,10 +791,15 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x18\n" +
-	"\atrashed\x18\x03 \x01(\bR\atrashed\"5\n" +
+	"\atrashed\x18\x03 \x01(\bR\atrashed\"t\n" +
 	"\x05Lacks\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
-	"\x05names\x18\x02 \x01(\fR\x05names\"7\n" +
+	"\x05names\x18\x02 \x01(\fR\x05names\x12\x14\n" +
+	"\x05sound\x18A \x01(\bR\x05sound\x12'\n" +
+	"\x05spans\x18B \x03(\v2\x11.varve.store.SpanR\x05spans\"6\n" +
+	"\x04Span\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"7\n" +
 	"\aLacking\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05names\x18\x02 \x01(\fR\x05names\"G\n" +
@@ -748,7 +823,7 @@ func file_storepb_store_proto_rawDescGZIP() []byte {
 	return file_storepb_store_proto_rawDescData
 }
 
-var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_storepb_store_proto_goTypes = []any{
 	(*Put)(nil),           // 0: varve.store.Put
 	(*Receipt)(nil),       // 1: varve.store.Receipt
@@ -757,21 +832,23 @@ var file_storepb_store_proto_goTypes = []any{
 	(*List)(nil),          // 4: varve.store.List
 	(*Listing)(nil),       // 5: varve.store.Listing
 	(*Lacks)(nil),         // 6: varve.store.Lacks
-	(*Lacking)(nil),       // 7: varve.store.Lacking
-	(*GetMany)(nil),       // 8: varve.store.GetMany
-	(*ManyPieces)(nil),    // 9: varve.store.ManyPieces
-	(*Listing_Shard)(nil), // 10: varve.store.Listing.Shard
+	(*Span)(nil),          // 7: varve.store.Span
+	(*Lacking)(nil),       // 8: varve.store.Lacking
+	(*GetMany)(nil),       // 9: varve.store.GetMany
+	(*ManyPieces)(nil),    // 10: varve.store.ManyPieces
+	(*Listing_Shard)(nil), // 11: varve.store.Listing.Shard
 }
 var file_storepb_store_proto_depIdxs = []int32{
 	0,  // 0: varve.store.Put.more:type_name -> varve.store.Put
-	10, // 1: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
-	2,  // 2: varve.store.GetMany.gets:type_name -> varve.store.Get
-	3,  // 3: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 1: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
+	7,  // 2: varve.store.Lacks.spans:type_name -> varve.store.Span
+	2,  // 3: varve.store.GetMany.gets:type_name -> varve.store.Get
+	3,  // 4: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }
@@ -785,7 +862,7 @@ func file_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storepb_store_proto_rawDesc), len(file_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,13 @@ func fitsQuery(answer *pb.Answer, query *pb.Query) bool {
 		return coversRange(answer.Located, op.Locate)
 	case *pb.Query_Describe:
 		return answer.Description.GetSettings() != nil
+	case *pb.Query_Find:
+		found := len(slices.DeleteFunc(slices.Clone(answer.Found), func(found bool) bool { return !found }))
+		return len(answer.Places) == found && !slices.ContainsFunc(answer.Places, malformedPlace)
+	case *pb.Query_ListReferences:
+		page := answer.References
+		return page != nil && len(page.Paths) == len(page.Packs) && !slices.ContainsFunc(page.Packs, malformedPack) &&
+			int(page.ChangesDone) <= len(op.ListReferences.GetChanges())
 	case *pb.Query_Census:
 		return answer.Counted != nil
 	case *pb.Query_Inspect:

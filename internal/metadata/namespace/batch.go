@@ -3,15 +3,17 @@ package namespace
 import (
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // commitBatch runs many clients' commits in order, each seeing those before it.
 //
 // Their packs enter first, and each commit then finds its blocks as it would any that the namespace has (rule 4). A block
-// that no commit came to name loses its row when the entry ends. If the gate turns the packs away, a commit that needs
-// them is told to send its bytes, which records no outcome.
+// that no commit came to name loses its row when the entry ends. If its own copy of a block has not entered, a commit
+// is told to send its bytes, which records no outcome.
 func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 	if err := s.checkPacks(batch.GetPacks()); err != nil {
 		return failed(err)
@@ -19,9 +21,10 @@ func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 	s.expectRows(batch)
 	room := s.budget()
 	room.until += (piecesPerEntry - 1) * s.pieceWork
-	if shared := (&pb.Commit{Packs: batch.GetPacks(), Protection: batch.GetProtection()}); s.gateCommit(shared, 0) == nil {
+	if shared := (&pb.Commit{Packs: batch.GetPacks(), Protection: batch.GetProtection()}); s.gateShared(shared) == nil {
 		s.enterCommit(shared)
 	}
+	s.unentered = s.leftOut(batch.GetPacks())
 	results := make([]*pb.Result, 0, len(batch.GetCommands()))
 	for _, command := range batch.GetCommands() {
 		if len(results) > 0 && room.spent() {
@@ -41,6 +44,22 @@ func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 		results = append(results, result)
 	}
 	return &pb.Result{Results: results}
+}
+
+// leftOut returns the blocks that came in some packs, and lie in none of them.
+func (s step) leftOut(packs []*blockpb.Pack) (blocks map[block.Hash]bool) {
+	for _, pack := range packs {
+		for _, b := range pack.Blocks {
+			at := s.blocks.get(s.rows, b.Sha256).GetPack()
+			if at != nil && !slices.ContainsFunc(packs, func(each *blockpb.Pack) bool { return samePack(each.Id, at) }) {
+				if blocks == nil {
+					blocks = map[block.Hash]bool{}
+				}
+				blocks[block.Hash(b.Sha256)] = true
+			}
+		}
+	}
+	return blocks
 }
 
 func readsHistory(c *pb.Change) bool {

@@ -175,9 +175,9 @@ func (s step) shrink(row *pb.Pack, blockBytes uint32) {
 	s.unname(pack.Id, pack.Shards, nil)
 }
 
-// enterCommit takes in a commit's packs. Where the namespace has a block already, the old copy gives way
-// unless it is both stronger and whole: the new one has just been receipted, while the old may have
-// rotted without anyone knowing.
+// enterCommit takes in a commit's packs. Where the namespace has a block already, the old copy gives way:
+// the stores have just vouched for the new one, while the old may have rotted without anyone knowing.
+// Only for a batch's pack does the gate leave an old copy that is stronger and whole, and that stays.
 func (s step) enterCommit(commit *pb.Commit) {
 	ask := func(b *blockpb.Block) {
 		row := s.changeBlock(b.Sha256)
@@ -186,7 +186,7 @@ func (s step) enterCommit(commit *pb.Commit) {
 	auto := cmp.Or(commit.Protection, s.header.Settings.GetProtection()) == block.Auto
 	for _, pack := range commit.Packs {
 		s.enter(pack, func(_ *blockpb.Block, old *blockpb.Pack) bool {
-			return old.GetScheme().GetParity() <= pack.Scheme.Parity || !s.stores.whole(old)
+			return old == nil || s.stores.covers(pack.Scheme, old.Scheme) || !s.stores.whole(old)
 		}, func(*pb.Pack) bool { return auto })
 		for _, b := range pack.Blocks {
 			ask(b)

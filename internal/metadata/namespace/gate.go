@@ -43,6 +43,28 @@ func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Schem
 // gateCommit is the gate for a commit's packs, and for the blocks that it did not upload. Those must
 // have rows that are as strong as asked, and whole or else held for its transaction (rule 4).
 func (s step) gateCommit(commit *pb.Commit, holder uint64) *pb.Result {
+	if commit.Unconfirmed != nil {
+		return failed(commit.Unconfirmed)
+	}
+	if refused := s.gateBlocks(commit, holder); refused != nil {
+		return refused
+	}
+	return s.gate(commit.Packs, func(pack *blockpb.Pack) (*block.Scheme, error) {
+		return s.checkStrength(pack, commit.Protection, false)
+	})
+}
+
+// gateShared is the gate for a batch's packs.
+func (s step) gateShared(shared *pb.Commit) *pb.Result {
+	if refused := s.gateBlocks(shared, 0); refused != nil {
+		return refused
+	}
+	return s.gate(shared.Packs, func(pack *blockpb.Pack) (*block.Scheme, error) {
+		return s.checkStrength(pack, shared.Protection, true)
+	})
+}
+
+func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 	uploaded := map[block.Hash]uint32{}
 	for _, pack := range commit.Packs {
 		for _, b := range pack.Blocks {
@@ -66,15 +88,15 @@ func (s step) gateCommit(commit *pb.Commit, holder uint64) *pb.Result {
 			}
 			row, owed := s.blocks.get(s.rows, b.Sha256), block.SchemeFor(s.header.Settings, commit.Protection, int(b.Size))
 			held := holder != 0 && row.GetSize() == b.Size && marked(s.rows, numberTextKey(tableHolds, holder, b.Sha256)) &&
-				s.blocks.pack(s.rows, row.Pack).Pack.GetScheme().GetParity() >= owed.GetParity()
-			if !held && !s.blocks.reusable(s.rows, &s.stores, b, owed) {
+				s.stores.covers(s.blocks.pack(s.rows, row.Pack).Pack.GetScheme(), owed)
+			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.rows, &s.stores, b, owed) {
 				err := errs.New(errs.Unavailable, "%q has a block that was not uploaded, and that the namespace cannot vouch for; nothing was applied", change.Change.Path)
 				err.SendBytes = true
 				return failed(err)
 			}
 		}
 	}
-	return s.gate(commit.Packs, func(pack *blockpb.Pack) (*block.Scheme, error) { return s.checkStrength(pack, commit.Protection) })
+	return nil
 }
 
 // reusable reports whether a block has a row that can stand in for an upload.
@@ -84,28 +106,28 @@ func (known *blockRows) reusable(rows *tables.Reader, stores *stores, b *blockpb
 		return false
 	}
 	pack := known.pack(rows, row.Pack).Pack
-	return pack.GetScheme().GetParity() >= owed.GetParity() && stores.whole(pack)
+	return stores.covers(pack.GetScheme(), owed) && stores.whole(pack)
 }
 
 // checkStrength returns the scheme that a commit's pack is owed, and whether it has it.
-func (s step) checkStrength(pack *blockpb.Pack, protection string) (*block.Scheme, error) {
+//
+// An upload takes the place of the copy that the namespace has, since nobody has asked that copy's stores whether it is still
+// there. So it must be as strong as a whole copy, and as strong as a degraded one was ever asked to be. A batch's pack is
+// shared, and is not turned away for one block's sake: a stronger whole copy stays, and its commit goes on alone.
+func (s step) checkStrength(pack *blockpb.Pack, protection string, shared bool) (*block.Scheme, error) {
 	var owed *block.Scheme
-	owe := func(scheme *block.Scheme) {
-		if owed == nil || scheme.GetParity() > owed.GetParity() {
-			owed = scheme
-		}
-	}
 	for _, b := range pack.Blocks {
-		owe(block.SchemeFor(s.header.Settings, protection, int(b.Size)))
-		// A whole copy that the namespace has will stay. A degraded one must give way to this pack,
-		// which then has to be as strong as the block was ever asked to be.
-		if row := s.blocks.get(s.rows, b.Sha256); row != nil && row.ParityAsked > owed.GetParity() {
-			if old := s.blocks.pack(s.rows, row.Pack).Pack; !s.stores.whole(old) {
-				owe(old.GetScheme())
-			}
+		owed = s.stores.stronger(owed, block.SchemeFor(s.header.Settings, protection, int(b.Size)))
+		row := s.blocks.get(s.rows, b.Sha256)
+		if row == nil {
+			continue
+		}
+		old := s.blocks.pack(s.rows, row.Pack).Pack
+		if whole := s.stores.whole(old); whole && !shared || !whole && row.ParityAsked > owed.GetParity() || s.stores.exposes(old.GetScheme(), owed) {
+			owed = s.stores.stronger(owed, old.GetScheme())
 		}
 	}
-	weaker := pack.Scheme.Parity < owed.GetParity()
+	weaker := !s.stores.covers(pack.Scheme, owed)
 	differs := pack.Scheme.Data != owed.GetData() || pack.Scheme.Parity != owed.GetParity()
 	// A gateway learns the settings with its lease, so an older lease may have followed older ones.
 	if weaker || differs && pack.Id.Lease < s.header.SettingsIndex {

@@ -80,7 +80,12 @@ func TestEqualContentNeverLowersProtection(t *testing.T) {
 	scheme := func(path string) string { return block.FormatScheme(b.packOf(path).Scheme) }
 	b.commit(put("weak", "bytes"))
 	b.wantVersion(b.apply(b.request(nine(), put("strong", "bytes"))), 2)
-	b.wantVersion(b.commit(put("weak again", "bytes")), 3)
+	again := b.request(three(), put("weak again", "bytes"))
+	if result := b.apply(again); len(result.Refusals) != 1 || block.FormatScheme(result.Refusals[0].Scheme) != "6+3" || scheme("strong") != "6+3" {
+		t.Fatalf("got %v, want a refusal that asks for 6+3", result)
+	}
+	again.GetCommit().Packs[0] = b.pack(put("", "bytes").Blocks, nine()...)
+	b.wantVersion(b.apply(again), 3)
 	if scheme("weak") != "6+3" || scheme("strong") != "6+3" || scheme("weak again") != "6+3" {
 		t.Fatalf("the block is %s, want 6+3 under every name", scheme("strong"))
 	}

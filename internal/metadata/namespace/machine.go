@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -129,6 +130,8 @@ type step struct {
 	unixMs int64
 	// halvings makes this step's pieces smaller.
 	halvings int
+	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
+	unentered map[block.Hash]bool
 }
 
 // Decoded is an Entry that is ready to be applied, once.

@@ -88,6 +88,8 @@ func (q query) run(asked *pb.Query) error {
 		}
 	case *pb.Query_Find:
 		q.answer.Found, err = q.find(op.Find)
+	case *pb.Query_ListReferences:
+		q.answer.References = q.listReferences(op.ListReferences)
 	case *pb.Query_Describe:
 		q.answer.Description = q.describe()
 	case *pb.Query_ListSnapshots:
@@ -226,7 +228,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 	return page, nil
 }
 
-// find says which blocks a commit could reuse just now.
+// find says which blocks a commit could reuse just now, and where those lie.
 func (q query) find(find *pb.Find) (found []bool, err error) {
 	if len(find.GetBlocks()) > maxFound || slices.ContainsFunc(find.GetBlocks(), malformed) {
 		return nil, errs.New(errs.Invalid, "ask about at most %d blocks, each with its hash and size", maxFound)
@@ -234,7 +236,11 @@ func (q query) find(find *pb.Find) (found []bool, err error) {
 	known, stores := blockRows{}, loadStores(q.rows)
 	for _, b := range find.GetBlocks() {
 		owed := block.SchemeFor(q.header.Settings, find.Protection, int(b.Size))
-		found = append(found, known.reusable(q.rows, &stores, b, owed))
+		reusable := known.reusable(q.rows, &stores, b, owed)
+		if found = append(found, reusable); reusable {
+			row := known.get(q.rows, b.Sha256)
+			q.answer.Places = append(q.answer.Places, &blockpb.Place{Block: b, Pack: known.pack(q.rows, row.Pack).Pack, Offset: row.Offset})
+		}
 	}
 	return found, nil
 }

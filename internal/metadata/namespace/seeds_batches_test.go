@@ -1,8 +1,10 @@
 package namespace
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -53,7 +55,14 @@ func (s *sim) judgeBatch(command *pb.Command) *pb.Result {
 	var withPacks, withoutPacks []gateForecast
 	for _, c := range batch.Commands {
 		with := s.foreseeGate(&pb.Commit{Changes: c.GetCommit().Changes, Packs: batch.Packs, Protection: batch.Protection}, nil)
-		withPacks, withoutPacks = append(withPacks, gateForecast{mustSendBytes: with.mustSendBytes}), append(withoutPacks, s.foreseeGate(c.GetCommit(), nil))
+		without := s.foreseeGate(c.GetCommit(), nil)
+		for _, change := range c.GetCommit().Changes {
+			for _, b := range change.Blocks {
+				with.mustSendBytes = with.mustSendBytes || slices.Contains(shared.outdone, string(b.Sha256))
+				without.mustSendBytes = without.mustSendBytes || s.liesOutside(batch.Packs, b)
+			}
+		}
+		withPacks, withoutPacks = append(withPacks, gateForecast{mustSendBytes: with.mustSendBytes}), append(withoutPacks, without)
 	}
 	published := s.publishedBytes()
 	result := wantEnding(s.apply(command), ending{})
@@ -77,6 +86,17 @@ func (s *sim) judgeBatch(command *pb.Command) *pb.Result {
 	s.reachIf(len(result.Results) < len(batch.Commands), "batch cut short")
 	s.reachIf(len(batch.Packs) > 0 && !entered, "batch's packs refused")
 	return result
+}
+
+// liesOutside reports whether a block came in one of some packs, and the rows have it in none of them.
+func (s *sim) liesOutside(packs []*blockpb.Pack, b *blockpb.Block) (came bool) {
+	for _, pack := range packs {
+		if alike(pack.Id, s.packHolding(b).GetId()) {
+			return false
+		}
+		came = came || slices.ContainsFunc(pack.Blocks, func(each *blockpb.Block) bool { return bytes.Equal(each.Sha256, b.Sha256) })
+	}
+	return came
 }
 
 func (s *sim) publishedBytes() (bytes uint64) {

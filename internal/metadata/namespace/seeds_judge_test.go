@@ -218,7 +218,11 @@ func (s *sim) mayBeLarge(commit *pb.Commit) bool {
 }
 
 // gateForecast is what rules 2 to 4 say of a commit's bytes.
-type gateForecast struct{ skips, mustSendBytes, mustRefuse, mayRefuse bool }
+type gateForecast struct {
+	skips, mustSendBytes, mustRefuse, mayRefuse bool
+	// outdone are the uploaded blocks that have a whole and stronger copy. No commit may rest on that in their stead.
+	outdone []string
+}
 
 func (s *sim) foreseeGate(commit *pb.Commit, held map[string]bool) (g gateForecast) {
 	if s.member != nil {
@@ -231,6 +235,9 @@ func (s *sim) foreseeGate(commit *pb.Commit, held map[string]bool) (g gateForeca
 			uploaded[string(b.Sha256)] = true
 			old, owed := s.packHolding(b), simScheme(commit.Protection, b)
 			g.mustRefuse = g.mustRefuse || pack.Scheme.Parity < owed.Parity
+			if old != nil && s.isWhole(old) && old.Scheme.Parity > pack.Scheme.Parity {
+				g.outdone = append(g.outdone, string(b.Sha256))
+			}
 			s.reachIf(pack.Scheme.Parity < owed.Parity, "pack too weak")
 			// Its gateway may have followed older settings, or it would replace a degraded copy that may have been asked to be stronger.
 			g.mayRefuse = g.mayRefuse || !alike(pack.Scheme, owed) && pack.Id.Lease < s.configuredAt ||
@@ -252,6 +259,7 @@ func (s *sim) foreseeGate(commit *pb.Commit, held map[string]bool) (g gateForeca
 // turnedAway reports whether the gate said no, which it must have had reason to, as to say yes.
 func (s *sim) turnedAway(g gateForecast, result *pb.Result) bool {
 	sendBytes, refused := result.Error.GetSendBytes(), len(result.Refusals) > 0
+	g.mustRefuse = g.mustRefuse || len(g.outdone) > 0
 	if sendBytes != g.mustSendBytes || !sendBytes && refused != g.mustRefuse && !(refused && g.mayRefuse) {
 		breakf("got %v from the gate, want %+v", result, g)
 	}

@@ -222,14 +222,24 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 	s.finish(t, got)
 }
 
-// uploadsAreWhole is what rule 3 asks at a commit.
+// uploadsAreWhole is what rule 3 asks at a commit. Rule 4 asks that copies can be read.
 func (s *sim) uploadsAreWhole(t *modelTxn) bool {
 	for _, e := range t.edits {
 		if e.file != nil && e.file.uploaded && slices.ContainsFunc(e.file.blocks, func(b *blockpb.Block) bool { return !s.isWhole(s.packHolding(b)) }) {
 			return false
 		}
+		if e.file != nil && slices.ContainsFunc(e.file.blocks, func(b *blockpb.Block) bool { return !s.isReadable(s.packHolding(b)) }) {
+			return false
+		}
 	}
 	return true
+}
+
+func (m *model) isReadable(pack *blockpb.Pack) bool {
+	there := slices.DeleteFunc(slices.Clone(pack.GetShards()), func(shard *blockpb.Shard) bool {
+		return !m.isWhole(&blockpb.Pack{Shards: []*blockpb.Shard{shard}})
+	})
+	return len(there) >= int(pack.GetScheme().GetData())
 }
 
 // observe judges what the last entry did to a transaction without being asked: its jobs, and its staged commit.

@@ -51,6 +51,9 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	options := cmp.Or(commit.Options, &varvepb.CommitOptions{})
 	options.RequestId, options.Author = id, cmp.Or(options.Author, t.Author)
 	t.OnConflict = commit.OnConflict
+	if commit.Unconfirmed != nil {
+		return s.refuseUnconfirmed(lease, options, commit.Unconfirmed)
+	}
 	if result := s.commitAtOnce(lease, options); result != nil {
 		return result
 	}
@@ -59,6 +62,18 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	}
 	t.Commit, s.header.Committing = options, append(s.header.Committing, lease.Id)
 	return failed(errStillChecking())
+}
+
+// refuseUnconfirmed answers a commit whose gateway could not find its bytes on the stores. Its key still comes first.
+func (s step) refuseUnconfirmed(lease *pb.Lease, options *varvepb.CommitOptions, why *errs.Error) *pb.Result {
+	if t := lease.Transaction; t.Kind != pb.Transaction_KIND_LONG || len(t.Jobs) == 0 {
+		if result := s.prejudgeTransaction(lease, options); result != nil {
+			return result
+		}
+	}
+	result := failed(why)
+	s.conclude(lease, result)
+	return result
 }
 
 // dropUnusedSpill follows every answer to a commit. A spill serves one attempt, so if it is still open and does not wait to
@@ -203,7 +218,7 @@ func (s step) advanceStagedCommit() {
 		s.publish(lease, l, t.Commit)
 	case len(l.Mend) > 0 && h.LoggedMs > l.StalledMs+mendPatienceMs:
 		s.conclude(lease, failed(errs.New(errs.Unavailable,
-			"some of the uploaded bytes are on stores that are down, and could not be stored again; nothing was applied")))
+			"some of its bytes are on stores that are down, and could not be stored again; nothing was applied")))
 	}
 }
 

@@ -91,6 +91,26 @@ func (s *stores) exposes(had, scheme *block.Scheme) bool {
 	return survives(had) && !survives(scheme)
 }
 
+// covers reports whether a scheme survives all that another does: as many nodes, and a zone.
+func (s *stores) covers(scheme, other *block.Scheme) bool {
+	if scheme.GetData() == other.GetData() && scheme.GetParity() == other.GetParity() {
+		return true
+	}
+	return scheme.GetParity() >= other.GetParity() && !s.exposes(other, scheme)
+}
+
+// stronger returns a scheme that covers two, of which the first may be nil. If one has more parity and only the other
+// survives a zone, that takes copies.
+func (s *stores) stronger(a, b *block.Scheme) *block.Scheme {
+	switch {
+	case a != nil && s.covers(a, b):
+		return a
+	case a == nil || s.covers(b, a):
+		return b
+	}
+	return &block.Scheme{Data: 1, Parity: max(a.GetParity(), b.GetParity())}
+}
+
 func sameMachine(a, b *pb.Store) bool {
 	return a.Node == b.Node || a.Machine != "" && a.Machine == b.Machine
 }

@@ -84,13 +84,15 @@ func tally(l *pb.StagedCommit, sign int64, intent *pb.Intent, file *pb.File) {
 	}
 }
 
-// findDegraded notes an upload's packs that have lost a shard since they passed the gate (rule 3).
+// findDegraded notes an upload's packs that have lost a shard since they passed the gate (rule 3), and a copy's that cannot
+// be read (rule 4).
 func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
-	if !intent.Uploaded || s.stores.down == 0 && !s.stores.anyReplaced && s.header.FaultyPacks == 0 {
+	if s.stores.down == 0 && !s.stores.anyReplaced && s.header.FaultyPacks == 0 {
 		return
 	}
 	s.packsOf(intent.File, func(pack *blockpb.Pack) bool {
-		if !s.stores.whole(pack) && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
+		wanting := intent.Uploaded && !s.stores.whole(pack) || beyondParity(pack, s.stores.missing)
+		if wanting && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
 			l.Mend = append(l.Mend, pack.Id)
 		}
 		return len(l.Mend) < maxPacksToMend

@@ -62,6 +62,9 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 			name, _ := block.ParseShardName(encoded)
 			slice.GiveWay()
 			lacking, err := s.lacks(&f, name)
+			if span := takeSpan(&asked); err == nil && !lacking && asked.Sound {
+				lacking, err = s.corrupt(name, span)
+			}
 			if err != nil {
 				reply(nil, coded(err))
 				return
@@ -76,7 +79,11 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 
 // Lacks returns those of some names, encoded end to end, that a store has no shard for. An error says nothing of any.
 func (c *Client) Lacks(ctx context.Context, on transport.Peer, names []byte) ([]byte, error) {
-	response, err := c.net.Call(ctx, on, transport.Calls, kindLacks, &storepb.Lacks{Format: wireFormat, Names: names})
+	return c.askLacks(ctx, on, &storepb.Lacks{Format: wireFormat, Names: names})
+}
+
+func (c *Client) askLacks(ctx context.Context, on transport.Peer, asked *storepb.Lacks) ([]byte, error) {
+	response, err := c.net.Call(ctx, on, transport.Calls, kindLacks, asked)
 	if err != nil {
 		return nil, err
 	}

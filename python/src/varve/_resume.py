@@ -30,6 +30,8 @@ RESUMED_BYTES = 32 << 20
 _IN_FLIGHT_FRACTION = 12
 _PIECES_IN_FLIGHT = 4
 _MOST_FOUND = 500
+# The stores read the blocks that they are asked about, and those that they have no time for count as missing.
+_MOST_FOUND_BYTES = 256 << 20
 
 _Block = tuple[str, int]
 
@@ -95,8 +97,9 @@ def _find_missing(client: "Client", to: Address, items: Sequence[Item], protecti
     """Returns a put for each distinct block that the namespace lacks."""
     puts = {block: item.section(start, block[1]) for item in items for start, block in item.known.items()}
     blocks = list(puts)
-    for first in range(0, len(blocks), _MOST_FOUND):
-        asked = blocks[first : first + _MOST_FOUND]
+    most = max(1, min(_MOST_FOUND, _MOST_FOUND_BYTES // max((size for _, size in blocks), default=1)))
+    for first in range(0, len(blocks), most):
+        asked = blocks[first : first + most]
         request = {"protection": protection, "blocks": [{"sha256": sha256, "size": size} for sha256, size in asked]}
         for block, found in zip(asked, client._ask(to, "FindBlocks", request)["found"], strict=True):
             if found:

@@ -1,0 +1,145 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// maxPagePacks keeps a page of references to about a megabyte, and to one question for each store.
+const maxPagePacks = 1024
+
+// referencePage is a page of references in the making.
+type referencePage struct {
+	query
+	*pb.References
+	known blockRows
+	// from and fromBlock are where the page begins, until it has got past there.
+	from      string
+	fromBlock uint32
+}
+
+// listReferences has nothing to say of a transaction that has ended, since a request to commit it is then decided
+// without its bytes.
+func (q query) listReferences(asked *pb.ListReferences) *pb.References {
+	page := &referencePage{query: q, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock()}
+	base := treeAt(q.rows, q.header, q.header.Head)
+	if asked.GetTransaction() == "" {
+		page.addChanges(base, asked.GetChanges())
+		return page.References
+	}
+	fate, _ := readFate(q.rows, q.header, asked.Transaction)
+	lease := &pb.Lease{}
+	if fate.GetLease() == 0 || !q.rows.Get(numberKey(tableLeases, fate.Lease), lease) {
+		return page.References
+	}
+	switch t := lease.Transaction; {
+	case t.GetCommit() != nil && bytes.Equal(t.Commit.RequestId.GetNonce(), asked.Request.GetNonce()):
+	case asked.Of == pb.ListReferences_OF_CHANGES && t.GetKind() == pb.Transaction_KIND_SPILL:
+		page.addChanges(base, asked.Changes)
+	case asked.Of == pb.ListReferences_OF_CHANGES:
+		page.addChanges(treeOf(q.rows, q.header, lease), asked.Changes)
+	case asked.Of == pb.ListReferences_OF_OVERRIDDEN:
+		page.addOverridden(base, lease)
+	case asked.Of == pb.ListReferences_OF_TRANSACTION && len(t.GetJobs()) > 0:
+		for _, job := range t.Jobs {
+			page.Jobs = append(page.Jobs, &pb.Change{Change: job.Change})
+		}
+	default:
+		page.addIntents(lease.Id)
+	}
+	return page.References
+}
+
+func (p *referencePage) addChanges(base tree, changes []*pb.Change) {
+	for _, c := range changes {
+		if p.addChange(base, c); p.More {
+			return
+		}
+		p.ChangesDone, p.from, p.fromBlock = p.ChangesDone+1, "", 0
+	}
+}
+
+// addChange reads what a plan would.
+func (p *referencePage) addChange(base tree, c *pb.Change) {
+	change, source := c.GetChange(), base
+	if ref := sourceRef(change); ref != "" {
+		version, err := resolve(p.rows, p.header, ref)
+		if err != nil {
+			return
+		}
+		source = treeAt(p.rows, p.header, version)
+	}
+	switch {
+	case change.GetRestore() != nil:
+		compare(base, source, change.Path, p.from, func(path string, now, then *pb.File) bool {
+			if sameContent(now, then) {
+				then = nil
+			}
+			return p.add(path, then)
+		})
+	case change.GetCopy() == nil:
+		p.add(change.GetPath(), &pb.File{Blocks: slices.DeleteFunc(slices.Clone(c.GetBlocks()), malformed)})
+	case change.Recursive:
+		w := source.walk(sourcePath(change), p.from)
+		defer w.close()
+		for path := w.peek(); path != "" && p.add(path, w.take(path)); {
+			path = w.peek()
+		}
+	default:
+		p.add(sourcePath(change), source.file(sourcePath(change)))
+	}
+}
+
+func (p *referencePage) addIntents(lease uint64) {
+	intents := p.rows.Scan(numberTextKey(tableIntents, lease, p.from), numberKey(tableIntents, lease+1))
+	defer intents.Close()
+	for ; intents.Valid(); intents.Next() {
+		intent := &pb.Intent{}
+		if intents.Read(intent); !p.add(pathOf(intents, numberedBytes, 0), intent.File) {
+			return
+		}
+	}
+}
+
+// addOverridden finds what contest would make implied intents of. Only a restore leaves files of its base under a claim.
+func (p *referencePage) addOverridden(head tree, lease *pb.Lease) {
+	if !lease.Transaction.GetRestores() {
+		return
+	}
+	s := step{rows: p.rows}
+	compare(head, treeAt(p.rows, p.header, lease.Transaction.Base), "", p.from, func(path string, now, then *pb.File) bool {
+		if then.GetBirth() == now.GetBirth() || !s.claimed(lease.Id, path) || s.intentAt(lease.Id, path) != nil {
+			then = nil
+		}
+		return p.add(path, then)
+	})
+}
+
+// add takes the packs of a file, which may be nil, and reports whether there was room.
+func (p *referencePage) add(path string, file *pb.File) bool {
+	first := 0
+	if path == p.from {
+		first = int(p.fromBlock)
+	}
+	for i := first; p.hasRoom(path, i); i++ {
+		if i >= len(file.GetBlocks()) {
+			return true
+		}
+		row := p.known.get(p.rows, file.Blocks[i].Sha256)
+		if row != nil && p.known.unreadPack(row.Pack).row == nil {
+			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, path)
+		}
+	}
+	return false
+}
+
+// hasRoom ends the page before a block if it is full. A page always gets past the file or the block that it begins at.
+func (p *referencePage) hasRoom(path string, block int) bool {
+	moved := path != p.from || block > int(p.fromBlock) || p.ChangesDone > 0
+	if p.More = moved && (len(p.Packs) >= maxPagePacks || len(p.known.touched) > maxPageBlocks || p.rows.Work() > maxPageWork); p.More {
+		p.From, p.FromBlock = path, uint32(block)
+	}
+	return !p.More
+}

@@ -1,0 +1,201 @@
+package packs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/storepb"
+)
+
+const (
+	// A store that is silent for this long about a new pack's shard has it sent elsewhere.
+	receiptPatience = 3 * time.Second
+	// Once every pack is known to be readable, the other stores get this long to tell of what they lack.
+	stragglerPatience = 100 * time.Millisecond
+	busyStorePause    = 20 * time.Millisecond
+	// maxVerifiedBytes bounds what one call has a store read, beyond its first shard.
+	maxVerifiedBytes = 8 << 20
+)
+
+// Standing is what a pack's stores have just said of it. Silence is neither a yes nor a no.
+type Standing struct {
+	pack *blockpb.Pack
+	// The rows or the map knew the lost shards to be so. Their stores have said it of the lacking ones.
+	sound, lost, lacking shardSet
+}
+
+// Whole reports whether every shard is there.
+func (s *Standing) Whole() bool { return s.sound.count() == len(s.pack.Shards) }
+
+// Readable reports whether enough shards are there to read the pack.
+func (s *Standing) Readable() bool { return s.sound.count() >= int(s.pack.Scheme.Data) }
+
+// Lost reports whether it was known beforehand that too many shards are gone for good.
+func (s *Standing) Lost() bool { return s.lost.count() > int(s.pack.Scheme.Parity) }
+
+// Lacking returns the shards that their stores do not have, or know to be corrupt.
+func (s *Standing) Lacking(namespace uint64) (names []block.ShardName) {
+	for i, shard := range s.pack.Shards {
+		if s.lacking.has(i) {
+			names = append(names, block.NameOf(namespace, s.pack, shard))
+		}
+	}
+	return names
+}
+
+// ConfirmReceipts asks the stores whether they still have every shard of some new packs.
+func (p *Packs) ConfirmReceipts(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
+	return p.newInquiry(namespace, packs, nil).run(ctx, receiptPatience, (*Standing).Whole)
+}
+
+// ConfirmReadable asks the stores about some packs, and waits for no more of them than it takes to read each.
+func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
+	return p.newInquiry(namespace, packs, nil).run(ctx, basePatience, (*Standing).Readable)
+}
+
+// Verify has the stores read their parts of some blocks, and reports for each whether all of them are sound. Those that
+// it has had no time for are not.
+func (p *Packs) Verify(ctx context.Context, namespace uint64, places []*blockpb.Place) (sound []bool) {
+	packs, spans, bytes := make([]*blockpb.Pack, len(places)), make([]*storepb.Span, len(places)), 0
+	for i, place := range places {
+		packs[i], spans[i], bytes = place.Pack, spanOf(place), bytes+int(place.Block.Size)
+	}
+	patience := min(receiptPatience+transferTime(bytes, fairBytesPerSecond/2), 2*basePatience)
+	for i, standing := range p.newInquiry(namespace, packs, spans).run(ctx, patience, (*Standing).Whole) {
+		sound = append(sound, standing.Whole())
+		for place, shard := range packs[i].Shards {
+			if standing.lacking.has(place) {
+				p.Blame(namespace, packs[i], shard)
+			}
+		}
+	}
+	return sound
+}
+
+// spanOf returns the range that it may take, of any of a pack's shards, to read a block.
+func spanOf(place *blockpb.Place) *storepb.Span {
+	shardBytes := uint32(block.ShardBytes(place.Pack.Scheme, int(place.Pack.Size)))
+	if offset := place.Offset % shardBytes; offset+place.Block.Size <= shardBytes {
+		return &storepb.Span{Offset: offset, Length: place.Block.Size}
+	}
+	return &storepb.Span{Length: shardBytes}
+}
+
+// inquiry is one round of questions about some packs. Only its own goroutine touches the standings.
+type inquiry struct {
+	stores    *store.Client
+	standings []Standing
+	questions map[transport.Peer][]*question
+	count     int
+}
+
+// question is one call to a store.
+type question struct {
+	shards []shardAt
+	names  []byte
+	spans  []*storepb.Span
+	bytes  int
+
+	unsound []byte
+	err     error
+}
+
+type shardAt struct{ pack, place int }
+
+func (p *Packs) newInquiry(namespace uint64, packs []*blockpb.Pack, spans []*storepb.Span) *inquiry {
+	in := &inquiry{stores: p.stores, standings: make([]Standing, len(packs)), questions: map[transport.Peer][]*question{}}
+	m := p.maps.Map()
+	for i, pack := range packs {
+		in.standings[i].pack = pack
+		for place, shard := range pack.Shards {
+			if shard.Faulty || m.Node(shard.Node).GetIncarnation() > shard.Incarnation {
+				in.standings[i].lost |= only(place)
+				continue
+			}
+			q := in.questionFor(holder(shard))
+			q.shards, q.names = append(q.shards, shardAt{i, place}), block.NameOf(namespace, pack, shard).Append(q.names)
+			if spans != nil {
+				q.spans, q.bytes = append(q.spans, spans[i]), q.bytes+int(spans[i].Length)
+			}
+		}
+	}
+	return in
+}
+
+// questionFor returns a store's question that has room for one more shard.
+func (in *inquiry) questionFor(to transport.Peer) *question {
+	all := in.questions[to]
+	if n := len(all); n == 0 || len(all[n-1].shards) == store.MaxAsked || all[n-1].bytes >= maxVerifiedBytes {
+		all = append(all, &question{})
+		in.questions[to], in.count = all, in.count+1
+	}
+	return all[len(all)-1]
+}
+
+// run asks all stores at once. It ends when all have answered or the time is up, or soon after every pack stands well enough.
+func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(*Standing) bool) []Standing {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answered := make(chan *question, in.count)
+	for to, questions := range in.questions {
+		go func() {
+			for _, q := range questions {
+				in.ask(ctx, to, q)
+				answered <- q
+			}
+		}()
+	}
+	var stragglers <-chan time.Time
+	for range in.count {
+		select {
+		case q := <-answered:
+			in.note(q)
+		case <-stragglers:
+			return in.standings
+		case <-ctx.Done():
+			return in.standings
+		}
+		if stragglers == nil && !slices.ContainsFunc(in.standings, func(s Standing) bool { return !enough(&s) }) {
+			stragglers = time.After(stragglerPatience)
+		}
+	}
+	return in.standings
+}
+
+// ask waits for a store that is busy. After any other failure it tries once more, since that may have been no more than a
+// connection left over from before a restart.
+func (in *inquiry) ask(ctx context.Context, to transport.Peer, q *question) {
+	for failures := 0; failures < 2; {
+		if q.unsound, q.err = in.stores.Unsound(ctx, to, q.names, q.spans); q.err == nil || ctx.Err() != nil {
+			return
+		}
+		if errs.Is(q.err, errs.Overloaded) {
+			time.Sleep(busyStorePause)
+		} else {
+			failures++
+		}
+	}
+}
+
+func (in *inquiry) note(q *question) {
+	if q.err != nil {
+		return
+	}
+	unsound := map[string]bool{}
+	for name := range slices.Chunk(q.unsound, block.ShardNameBytes) {
+		unsound[string(name)] = true
+	}
+	for i, at := range q.shards {
+		if s := &in.standings[at.pack]; unsound[string(q.names[i*block.ShardNameBytes:][:block.ShardNameBytes])] {
+			s.lacking |= only(at.place)
+		} else {
+			s.sound |= only(at.place)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"context"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/storepb"
+)
+
+// Unsound is Lacks, and also returns the shards that the store knows to be corrupt. With spans, which are one for each name,
+// the store first reads those parts of the shards and checks their sums.
+func (c *Client) Unsound(ctx context.Context, on transport.Peer, names []byte, spans []*storepb.Span) ([]byte, error) {
+	return c.askLacks(ctx, on, &storepb.Lacks{Format: wireFormat, Names: names, Sound: true, Spans: spans})
+}
+
+func takeSpan(asked *storepb.Lacks) (span *storepb.Span) {
+	if len(asked.Spans) > 0 {
+		span, asked.Spans = asked.Spans[0], asked.Spans[1:]
+	}
+	return span
+}
+
+// corrupt reports whether a shard has been found unsound, or proves so in a span, which may be nil. A fault is remembered
+// for as long as no row names its shard, so this covers an upload that is still under way.
+func (s *Store) corrupt(name block.ShardName, span *storepb.Span) (bool, error) {
+	if known := s.disk.faults.has(name); known || span.GetLength() == 0 {
+		return known, nil
+	}
+	err := s.checkSpan(name, int(span.Offset), int(span.Length))
+	if errs.Is(err, errs.Damaged) || errs.Is(err, errs.NotFound) {
+		return true, nil
+	}
+	return false, err
+}
+
+func (s *Store) checkSpan(name block.ShardName, offset, length int) error {
+	sh, err := s.openShard(name)
+	if err != nil {
+		return err
+	}
+	defer sh.close()
+	sums, start, end, err := sh.readSums(offset, length)
+	if err != nil {
+		return err
+	}
+	chunk, _ := s.chunks.Get().(*[chunkBytes]byte)
+	defer s.chunks.Put(chunk)
+	c := newChecker(name, sh.size, start, sums)
+	for at := start; at < end; at += chunkBytes {
+		data := chunk[:min(chunkBytes, end-at)]
+		if err := sh.readData(data, at); err != nil {
+			return err
+		}
+		if !c.check(data) {
+			return errs.New(errs.Damaged, "shard %v is corrupt", name)
+		}
+	}
+	return nil
+}
+
+func (f *faults) has(name block.ShardName) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, known := f.shards[name]
+	return known
+}
