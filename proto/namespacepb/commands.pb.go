@@ -4388,6 +4388,8 @@ type Counted struct {
 	LeastMargin *int32 `protobuf:"zigzag32,24,opt,name=least_margin,json=leastMargin,proto3,oneof" json:"least_margin,omitempty"`
 	// Of the degraded packs.
 	MissingShards uint64 `protobuf:"varint,25,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	// Every scheme that some pack has. A commit may ask for its own, and a change of the settings leaves old packs as they are.
+	Schemes       []*varvepb.Scheme `protobuf:"bytes,65,rep,name=schemes,proto3" json:"schemes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4546,6 +4548,13 @@ func (x *Counted) GetMissingShards() uint64 {
 		return x.MissingShards
 	}
 	return 0
+}
+
+func (x *Counted) GetSchemes() []*varvepb.Scheme {
+	if x != nil {
+		return x.Schemes
+	}
+	return nil
 }
 
 var File_namespacepb_commands_proto protoreflect.FileDescriptor
@@ -4895,7 +4904,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rplaces_offset\x18\x06 \x01(\x04R\fplacesOffset\x12\x18\n" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
-	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xeb\x04\n" +
+	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x97\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -4919,7 +4928,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\traw_bytes\x18\x16 \x01(\x04R\brawBytes\x12'\n" +
 	"\x0frecodable_bytes\x18\x17 \x01(\x04R\x0erecodableBytes\x12&\n" +
 	"\fleast_margin\x18\x18 \x01(\x11H\x00R\vleastMargin\x88\x01\x01\x12%\n" +
-	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShardsB\x0f\n" +
+	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
+	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemesB\x0f\n" +
 	"\r_least_marginJ\x04\b\x03\x10\x04*@\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_WAIT\x10\x00\x12\x10\n" +
@@ -5152,11 +5162,12 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	67,  // 116: varve.namespace.Located.blocks:type_name -> varve.block.Block
 	74,  // 117: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
 	58,  // 118: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	119, // [119:119] is the sub-list for method output_type
-	119, // [119:119] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	74,  // 119: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

@@ -21,13 +21,16 @@ func (r report) addProtection(counts []finding[*pb.Counted]) {
 	for _, c := range counts {
 		name, schemes := c.ns.Name, block.SchemesInUse(cmp.Or(c.answer.Settings, c.ns.FirstSettings))
 		some := func(such func(*block.Scheme) bool) bool { return slices.ContainsFunc(schemes, such) }
-		crowded = appendIf(some(func(s *block.Scheme) bool { return block.ZoneLimit(s, zones) > max(1, int(s.GetParity())) }), crowded, name)
+		// What is at risk goes by the packs that it has as well, whatever the settings say now.
+		all := slices.Concat(schemes, c.answer.Schemes)
+		exposed := func(s *block.Scheme) bool { return block.ZoneLimit(s, zones) > max(1, int(s.GetParity())) }
+		crowded = appendIf(slices.ContainsFunc(all, exposed), crowded, name)
 		unplaceable = appendIf(some(func(s *block.Scheme) bool { return block.Width(s) > total(zones) }), unplaceable, name)
 		if why := r.refusal(schemes, refusals); why != "" {
 			refusing, firstRefusal = append(refusing, name), cmp.Or(firstRefusal, why)
 		}
 		if c.answer.PackBytes > 0 {
-			r.WeakestPack = weaker(r.WeakestPack, leastMargin(c.answer, schemes), name)
+			r.WeakestPack = weaker(r.WeakestPack, leastMargin(c.answer, all), name)
 		}
 		if c.answer.Unprotected > 0 || some(func(s *block.Scheme) bool { return s.GetParity() == 0 }) {
 			unprotected = append(unprotected, name+" (its blocks)")
@@ -43,7 +46,7 @@ func (r report) addProtection(counts []finding[*pb.Counted]) {
 	r.addIfAny(healthWarn, "PROTECTION_RISING", "protection was raised, and older blocks are weaker until they have been re-coded", rising)
 }
 
-// leastMargin is never too high. Whole packs are not looked at: they are as strong as the settings ask, unless those have just been raised.
+// leastMargin is never too high. Whole packs are not looked at: they have one of the schemes.
 func leastMargin(counted *pb.Counted, schemes []*block.Scheme) int32 {
 	least := int32(math.MaxInt32)
 	for _, scheme := range schemes {

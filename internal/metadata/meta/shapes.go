@@ -58,7 +58,7 @@ func fitsQuery(answer *pb.Answer, query *pb.Query) bool {
 		return page != nil && len(page.Paths) == len(page.Packs) && !slices.ContainsFunc(page.Packs, malformedPack) &&
 			int(page.ChangesDone) <= len(op.ListReferences.GetChanges())
 	case *pb.Query_Census:
-		return answer.Counted != nil
+		return answer.Counted != nil && !slices.ContainsFunc(answer.Counted.Schemes, func(s *block.Scheme) bool { return !block.ValidScheme(s) })
 	case *pb.Query_Inspect:
 		return answer.Inspection != nil && !slices.ContainsFunc(answer.Inspection.Needs, malformedNeed)
 	case *pb.Query_Survey:

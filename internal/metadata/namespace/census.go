@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// census goes by the asker's word on nodes. It looks at no layout if the log knows that word of each node that it holds
+// census goes by the asker's word on nodes. It looks at only one layout of each scheme if the log knows that word of each node that it holds
 // shards on, and that it has left no pack in need.
 func census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
 	counted := &pb.Counted{NodesEpoch: h.NodesEpoch, Unprotected: h.UnprotectedPacks, Raising: h.RaisedIndex != 0, Settings: h.Settings}
@@ -20,6 +20,7 @@ func census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
 		return counted
 	}
 	counted.StoredBytes, counted.PackBytes, counted.RawBytes, counted.RecodableBytes = h.StoredBytes, h.PackBytes, h.RawBytes, h.RecodableBytes
+	counted.Schemes = storedSchemes(rows)
 	said, told := newStores(q.GetStores()), loadStores(rows)
 	news := slices.ContainsFunc(q.GetStores(), func(store *pb.Store) bool {
 		known := told.byNode[store.Node]

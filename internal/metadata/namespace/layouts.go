@@ -117,6 +117,25 @@ func layouts(rows *tables.Reader, from []byte) iter.Seq[*layout] {
 	}
 }
 
+// storedSchemes reads one layout of each scheme, since their keys begin with it.
+func storedSchemes(rows *tables.Reader) (schemes []*block.Scheme) {
+	cursor := rows.ScanPrefix(tableKey(tableLayouts))
+	defer cursor.Close()
+	for cursor.Valid() {
+		l := &layout{sample: blockpb.Pack{Scheme: &block.Scheme{}}}
+		if !l.parse(cursor.Key()[1:]) {
+			rows.Fail(fmt.Errorf("the layout %x is malformed", cursor.Key()))
+			return nil
+		}
+		schemes = append(schemes, l.sample.Scheme)
+		cursor.Next() // So it moves on, even from a key that is not as layoutKey would write it.
+		if prefix := layoutKey(&blockpb.Pack{Scheme: l.sample.Scheme}); cursor.Valid() && bytes.HasPrefix(cursor.Key(), prefix) {
+			cursor.Seek(tables.After(prefix))
+		}
+	}
+	return schemes
+}
+
 func (l *layout) parse(key []byte) (sound bool) {
 	l.prefix, sound = append(append(l.prefix[:0], tableMembers), key...), true
 	next := func() uint64 {
