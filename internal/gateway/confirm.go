@@ -88,14 +88,23 @@ func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTrans
 }
 
 // confirm goes through some references, and says why the first that cannot be read is not to be published.
+//
+// Millions of small files lie in few packs, and take longer to look up than a client waits. So once it has spent as many pages as
+// all the namespace's packs would fill, it asks about those instead, and goes on only if one of them cannot be read.
 func (g *Gateway) confirm(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
-	for {
+	for pages, triedAll := uint64(1), false; ; pages++ {
 		page, standings, err := g.confirmPage(ctx, ns, asked)
 		if err != nil {
 			return nil, g.checkSuccessor(ctx, ns, err)
 		}
 		if i := slices.IndexFunc(standings, func(s packs.Standing) bool { return !s.Readable() }); i >= 0 {
 			return errUnconfirmed(page.Paths[i], standings[i].Lost()), nil
+		}
+		if !triedAll && asked.Of != pb.ListReferences_OF_ALL && page.More && pages >= page.PagesOfAll {
+			triedAll = true
+			if unconfirmed, err := g.confirm(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_ALL}); unconfirmed == nil || err != nil {
+				return nil, err
+			}
 		}
 		if asked.Of == pb.ListReferences_OF_TRANSACTION {
 			asked.Of = pb.ListReferences_OF_INTENTS
@@ -107,7 +116,7 @@ func (g *Gateway) confirm(ctx context.Context, ns *clusterpb.Namespace, asked *p
 				return unconfirmed, err
 			}
 		case page.More:
-			asked.Changes, asked.From, asked.FromBlock = asked.Changes[page.ChangesDone:], page.From, page.FromBlock
+			asked.Changes, asked.From, asked.FromBlock, asked.FromPack = asked.Changes[page.ChangesDone:], page.From, page.FromBlock, page.FromPack
 		default:
 			return nil, nil
 		}

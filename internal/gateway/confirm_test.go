@@ -308,3 +308,24 @@ func TestASmallUploadHealsAStrongerCopyThatWasLostUnseen(t *testing.T) {
 	r.wantFile("b", data)
 	r.wantFile("a", data)
 }
+
+func TestACommitOfManyPagesIsHeldUpOnlyByALossOfItsOwn(t *testing.T) {
+	t.Parallel()
+	r, data, stranger := newCopiesRig(t), random(wholeBlock), random(wholeBlock)
+	p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, UnknownSize)
+	must(t, err)
+	defer p.Close()
+	for i := range 21_000 {
+		must(t, p.Add(putOf(fmt.Sprint("old/", i)), Whole{bytes.NewReader(fmt.Append(nil, i))}))
+	}
+	must(t, p.Add(putOf("old/last"), Whole{bytes.NewReader(data)}))
+	_, err = p.Commit(nil)
+	must(t, err)
+	r.put(Destination{}, "stranger", stranger)
+	r.removeCopies(stranger)
+	must(t, r.change("", copyOf("old/", "new/", false)))
+	r.removeCopies(data)
+	if err := r.change("", copyOf("old/", "newer/", false)); !errs.Is(err, errs.Damaged) {
+		t.Fatalf("got %v, for a folder whose last file is lost", err)
+	}
+}

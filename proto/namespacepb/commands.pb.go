@@ -88,6 +88,8 @@ const (
 	ListReferences_OF_INTENTS ListReferences_Of = 2
 	// The files of its base that "ours" would put back.
 	ListReferences_OF_OVERRIDDEN ListReferences_Of = 3
+	// Every pack of the namespace, from `from_pack` on.
+	ListReferences_OF_ALL ListReferences_Of = 4
 )
 
 // Enum value maps for ListReferences_Of.
@@ -97,12 +99,14 @@ var (
 		1: "OF_TRANSACTION",
 		2: "OF_INTENTS",
 		3: "OF_OVERRIDDEN",
+		4: "OF_ALL",
 	}
 	ListReferences_Of_value = map[string]int32{
 		"OF_CHANGES":     0,
 		"OF_TRANSACTION": 1,
 		"OF_INTENTS":     2,
 		"OF_OVERRIDDEN":  3,
+		"OF_ALL":         4,
 	}
 )
 
@@ -2810,6 +2814,7 @@ type ListReferences struct {
 	FromBlock uint32 `protobuf:"varint,5,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
 	// The request that is to commit the transaction. If the log is at work on that already, there is nothing to find.
 	Request       *varvepb.RequestId `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	FromPack      *blockpb.PackId    `protobuf:"bytes,7,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2886,17 +2891,27 @@ func (x *ListReferences) GetRequest() *varvepb.RequestId {
 	return nil
 }
 
+func (x *ListReferences) GetFromPack() *blockpb.PackId {
+	if x != nil {
+		return x.FromPack
+	}
+	return nil
+}
+
 type References struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Packs []*blockpb.Pack        `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
 	// For each pack, a file that lies in it.
 	Paths []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
 	// If there is more, it begins after so many of the changes, at this file and block.
-	More          bool      `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
-	ChangesDone   uint32    `protobuf:"varint,4,opt,name=changes_done,json=changesDone,proto3" json:"changes_done,omitempty"`
-	From          string    `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
-	FromBlock     uint32    `protobuf:"varint,6,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
-	Jobs          []*Change `protobuf:"bytes,7,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	More        bool            `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	ChangesDone uint32          `protobuf:"varint,4,opt,name=changes_done,json=changesDone,proto3" json:"changes_done,omitempty"`
+	From        string          `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	FromBlock   uint32          `protobuf:"varint,6,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
+	Jobs        []*Change       `protobuf:"bytes,7,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	FromPack    *blockpb.PackId `protobuf:"bytes,8,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
+	// If there is more of some files: how many pages all the namespace's packs would fill.
+	PagesOfAll    uint64 `protobuf:"varint,9,opt,name=pages_of_all,json=pagesOfAll,proto3" json:"pages_of_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2978,6 +2993,20 @@ func (x *References) GetJobs() []*Change {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *References) GetFromPack() *blockpb.PackId {
+	if x != nil {
+		return x.FromPack
+	}
+	return nil
+}
+
+func (x *References) GetPagesOfAll() uint64 {
+	if x != nil {
+		return x.PagesOfAll
+	}
+	return 0
 }
 
 type ListTransactions struct {
@@ -4752,7 +4781,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xc8\x02\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x86\x03\n" +
 	"\x0eListReferences\x122\n" +
 	"\x02of\x18\x01 \x01(\x0e2\".varve.namespace.ListReferences.OfR\x02of\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
@@ -4760,14 +4789,17 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"from_block\x18\x05 \x01(\rR\tfromBlock\x12-\n" +
-	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\"K\n" +
+	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x120\n" +
+	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\"W\n" +
 	"\x02Of\x12\x0e\n" +
 	"\n" +
 	"OF_CHANGES\x10\x00\x12\x12\n" +
 	"\x0eOF_TRANSACTION\x10\x01\x12\x0e\n" +
 	"\n" +
 	"OF_INTENTS\x10\x02\x12\x11\n" +
-	"\rOF_OVERRIDDEN\x10\x03\"\xe2\x01\n" +
+	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
+	"\n" +
+	"\x06OF_ALL\x10\x04\"\xb6\x02\n" +
 	"\n" +
 	"References\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
@@ -4777,7 +4809,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"from_block\x18\x06 \x01(\rR\tfromBlock\x12+\n" +
-	"\x04jobs\x18\a \x03(\v2\x17.varve.namespace.ChangeR\x04jobs\".\n" +
+	"\x04jobs\x18\a \x03(\v2\x17.varve.namespace.ChangeR\x04jobs\x120\n" +
+	"\tfrom_pack\x18\b \x01(\v2\x13.varve.block.PackIdR\bfromPack\x12 \n" +
+	"\fpages_of_all\x18\t \x01(\x04R\n" +
+	"pagesOfAll\".\n" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
@@ -5120,54 +5155,56 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	1,   // 74: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
 	18,  // 75: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
 	57,  // 76: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	59,  // 77: varve.namespace.References.packs:type_name -> varve.block.Pack
-	18,  // 78: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	64,  // 79: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	41,  // 80: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	39,  // 81: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	64,  // 82: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	74,  // 83: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	39,  // 84: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	58,  // 85: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	64,  // 86: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	64,  // 87: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	58,  // 88: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	45,  // 89: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	55,  // 90: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	59,  // 91: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	56,  // 92: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	47,  // 93: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	70,  // 94: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	61,  // 95: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	53,  // 96: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	80,  // 97: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	81,  // 98: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	82,  // 99: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	54,  // 100: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	83,  // 101: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	84,  // 102: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	85,  // 103: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 104: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	86,  // 105: varve.namespace.Answer.places:type_name -> varve.block.Place
-	44,  // 106: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	48,  // 107: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	87,  // 108: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	42,  // 109: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	88,  // 110: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	40,  // 111: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	35,  // 112: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	89,  // 113: varve.namespace.Located.file:type_name -> varve.v1.File
-	86,  // 114: varve.namespace.Located.places:type_name -> varve.block.Place
-	68,  // 115: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	67,  // 116: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	74,  // 117: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	58,  // 118: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	74,  // 119: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	120, // [120:120] is the sub-list for method output_type
-	120, // [120:120] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	64,  // 77: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	59,  // 78: varve.namespace.References.packs:type_name -> varve.block.Pack
+	18,  // 79: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	64,  // 80: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	64,  // 81: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	41,  // 82: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	39,  // 83: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	64,  // 84: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	74,  // 85: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	39,  // 86: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	58,  // 87: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	64,  // 88: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	64,  // 89: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	58,  // 90: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	45,  // 91: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	55,  // 92: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	59,  // 93: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	56,  // 94: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	47,  // 95: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	70,  // 96: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	61,  // 97: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	53,  // 98: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	80,  // 99: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	81,  // 100: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	82,  // 101: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	54,  // 102: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	83,  // 103: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	84,  // 104: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	85,  // 105: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 106: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	86,  // 107: varve.namespace.Answer.places:type_name -> varve.block.Place
+	44,  // 108: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	48,  // 109: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	87,  // 110: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	42,  // 111: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	88,  // 112: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	40,  // 113: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	35,  // 114: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	89,  // 115: varve.namespace.Located.file:type_name -> varve.v1.File
+	86,  // 116: varve.namespace.Located.places:type_name -> varve.block.Place
+	68,  // 117: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	67,  // 118: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	74,  // 119: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	58,  // 120: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	74,  // 121: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

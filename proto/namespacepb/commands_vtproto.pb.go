@@ -1243,6 +1243,13 @@ func (m *ListReferences) CloneVT() *ListReferences {
 			r.Request = proto.Clone(rhs).(*varvepb.RequestId)
 		}
 	}
+	if rhs := m.FromPack; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *blockpb.PackId }); ok {
+			r.FromPack = vtpb.CloneVT()
+		} else {
+			r.FromPack = proto.Clone(rhs).(*blockpb.PackId)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1263,6 +1270,7 @@ func (m *References) CloneVT() *References {
 	r.ChangesDone = m.ChangesDone
 	r.From = m.From
 	r.FromBlock = m.FromBlock
+	r.PagesOfAll = m.PagesOfAll
 	if rhs := m.Packs; rhs != nil {
 		tmpContainer := make([]*blockpb.Pack, len(rhs))
 		for k, v := range rhs {
@@ -1285,6 +1293,13 @@ func (m *References) CloneVT() *References {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Jobs = tmpContainer
+	}
+	if rhs := m.FromPack; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *blockpb.PackId }); ok {
+			r.FromPack = vtpb.CloneVT()
+		} else {
+			r.FromPack = proto.Clone(rhs).(*blockpb.PackId)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -4882,6 +4897,28 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FromPack != nil {
+		if vtmsg, ok := interface{}(m.FromPack).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.FromPack)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Request != nil {
 		if vtmsg, ok := interface{}(m.Request).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4972,6 +5009,33 @@ func (m *References) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PagesOfAll != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PagesOfAll))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.FromPack != nil {
+		if vtmsg, ok := interface{}(m.FromPack).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.FromPack)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.Jobs) > 0 {
 		for iNdEx := len(m.Jobs) - 1; iNdEx >= 0; iNdEx-- {
@@ -8207,6 +8271,16 @@ func (m *ListReferences) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FromPack != nil {
+		if size, ok := interface{}(m.FromPack).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.FromPack)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8253,6 +8327,19 @@ func (m *References) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FromPack != nil {
+		if size, ok := interface{}(m.FromPack).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.FromPack)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PagesOfAll != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PagesOfAll))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15400,6 +15487,50 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromPack", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FromPack == nil {
+				m.FromPack = &blockpb.PackId{}
+			}
+			if unmarshal, ok := interface{}(m.FromPack).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FromPack); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15649,6 +15780,69 @@ func (m *References) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromPack", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FromPack == nil {
+				m.FromPack = &blockpb.PackId{}
+			}
+			if unmarshal, ok := interface{}(m.FromPack).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FromPack); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PagesOfAll", wireType)
+			}
+			m.PagesOfAll = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PagesOfAll |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

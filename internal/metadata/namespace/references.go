@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -20,9 +22,39 @@ type referencePage struct {
 	fromBlock uint32
 }
 
-// listReferences has nothing to say of a transaction that has ended, since a request to commit it is then decided
-// without its bytes.
 func (q query) listReferences(asked *pb.ListReferences) *pb.References {
+	if asked.GetOf() == pb.ListReferences_OF_ALL {
+		return q.allPacks(asked.FromPack)
+	}
+	page := q.packsOfFiles(asked)
+	if page.More {
+		packs := uint64(0)
+		for l := range layouts(q.rows, nil) {
+			packs += l.Packs
+		}
+		page.PagesOfAll = packs/maxPagePacks + 1
+	}
+	return page
+}
+
+func (q query) allPacks(from *blockpb.PackId) *pb.References {
+	page, packs := &pb.References{}, q.rows.Scan(packKey(from), tables.After(tableKey(tablePacks)))
+	defer packs.Close()
+	for ; packs.Valid(); packs.Next() {
+		if page.More = len(page.Packs) == maxPagePacks; page.More {
+			page.FromPack = packOfKey(packs.Key())
+			break
+		}
+		row := &pb.Pack{}
+		packs.Read(row)
+		page.Packs, page.Paths = append(page.Packs, row.Pack), append(page.Paths, "")
+	}
+	return page
+}
+
+// packsOfFiles has nothing to say of a transaction that has ended, since a request to commit it is then decided
+// without its bytes.
+func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 	page := &referencePage{query: q, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock()}
 	base := treeAt(q.rows, q.header, q.header.Head)
 	if asked.GetTransaction() == "" {

@@ -24,13 +24,14 @@ func TestPagesOfReferencesMissNoPackWithinAFileOrBetweenChanges(t *testing.T) {
 	folder := cp("a/", "c/", false)
 	folder.Change.Recursive = true
 	for _, asked := range []*pb.ListReferences{
+		{Of: pb.ListReferences_OF_ALL},
 		{Transaction: ref, Of: pb.ListReferences_OF_INTENTS},
 		{Transaction: ref, Changes: []*pb.Change{cp("b", "d", false), cp("absent", "e", false), folder}},
 	} {
 		var packs []*blockpb.Pack
 		for page := (&pb.References{More: true}); page.More; {
 			page = b.ask(&pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}).References
-			asked.Changes, asked.From, asked.FromBlock = asked.Changes[page.ChangesDone:], page.From, page.FromBlock
+			asked.Changes, asked.From, asked.FromBlock, asked.FromPack = asked.Changes[page.ChangesDone:], page.From, page.FromBlock, page.FromPack
 			if packs = append(packs, page.Packs...); len(page.Packs) > maxPagePacks {
 				t.Fatalf("a page has %d packs", len(page.Packs))
 			}

@@ -16,7 +16,7 @@ import (
 const (
 	// A store that is silent for this long about a new pack's shard has it sent elsewhere.
 	receiptPatience = 3 * time.Second
-	// Once every pack is known to be readable, the other stores get this long to tell of what they lack.
+	// Once every pack is known to be readable, the other stores get this long to tell of what they lack, unless they seem dead.
 	stragglerPatience = 100 * time.Millisecond
 	busyStorePause    = 20 * time.Millisecond
 	// maxVerifiedBytes bounds what one call has a store read, beyond its first shard.
@@ -89,7 +89,7 @@ func spanOf(place *blockpb.Place) *storepb.Span {
 
 // inquiry is one round of questions about some packs. Only its own goroutine touches the standings.
 type inquiry struct {
-	stores    *store.Client
+	*Packs
 	standings []Standing
 	questions map[transport.Peer][]*question
 	count     int
@@ -97,6 +97,9 @@ type inquiry struct {
 
 // question is one call to a store.
 type question struct {
+	// awaited is false if its store seems dead.
+	awaited bool
+
 	shards []shardAt
 	names  []byte
 	spans  []*storepb.Span
@@ -109,7 +112,7 @@ type question struct {
 type shardAt struct{ pack, place int }
 
 func (p *Packs) newInquiry(namespace uint64, packs []*blockpb.Pack, spans []*storepb.Span) *inquiry {
-	in := &inquiry{stores: p.stores, standings: make([]Standing, len(packs)), questions: map[transport.Peer][]*question{}}
+	in := &inquiry{Packs: p, standings: make([]Standing, len(packs)), questions: map[transport.Peer][]*question{}}
 	m := p.maps.Map()
 	for i, pack := range packs {
 		in.standings[i].pack = pack
@@ -142,8 +145,13 @@ func (in *inquiry) questionFor(to transport.Peer) *question {
 func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(*Standing) bool) []Standing {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	answered := make(chan *question, in.count)
+	answered, awaited := make(chan *question, in.count), 0
 	for to, questions := range in.questions {
+		for _, q := range questions {
+			if q.awaited = !in.maps.Map().Node(to.Node).GetDown() && !in.net.Suspect(to.Node); q.awaited {
+				awaited++
+			}
+		}
 		go func() {
 			for _, q := range questions {
 				in.ask(ctx, to, q)
@@ -155,7 +163,9 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 	for range in.count {
 		select {
 		case q := <-answered:
-			in.note(q)
+			if in.note(q); q.awaited {
+				awaited--
+			}
 		case <-stragglers:
 			return in.standings
 		case <-ctx.Done():
@@ -163,6 +173,9 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 		}
 		if stragglers == nil && !slices.ContainsFunc(in.standings, func(s Standing) bool { return !enough(&s) }) {
 			stragglers = time.After(stragglerPatience)
+		}
+		if stragglers != nil && awaited == 0 {
+			break
 		}
 	}
 	return in.standings
