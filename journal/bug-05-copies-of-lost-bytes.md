@@ -11,7 +11,8 @@ it may come long after the question. A copy that the marks show to be unreadable
 The trial called a file `damaged` when its nodes were only down. That is a wrong answer, and a test rightly refused it. Here it is `unavailable`.
 
 **Tests.** `TestNoReferenceIsPublishedToABlockThatWasLostUnseen` in `internal/gateway`, and `TestATransactionDoesNotPublishACopyThatHasBeenLostSinceItsGatewayAsked` in `namespace`.
-The model of random histories now demands that a transaction's copies can be read.
+The model of random histories now demands that a transaction's copies can be read. `TestAWriteThatWasProposedWithoutAMajorityIsUnknownUntilItIsSettled`
+used a copy as its write that needs nothing but the log. Without a majority a copy now fails before it is proposed, so that test deletes a file instead.
 
 **Cost.** A copy, move or rollback pays a query and a call to the stores, and is refused while its source cannot be read, where it used to succeed.
 A transaction's commit applies differently, so builds must not be mixed.

@@ -173,10 +173,12 @@ func TestAWriteThatWasProposedWithoutAMajorityIsUnknownUntilItIsSettled(t *testi
 	scene.Create(t, c, "tiles", client.CreateOptions{})
 	// The leader takes proposals only for the half second until it misses its followers, so a round may come too late.
 	for round := range 10 {
-		head := scene.Put(t, c, "tiles/source", []byte("source"))
-		ns, path := scene.Describe(t, c, "tiles"), fmt.Sprint("copy", round)
+		// A deletion is proposed at once. A put may need a lease first, and a copy the places of its source.
+		path := fmt.Sprint("doomed", round)
+		head := scene.Put(t, c, "tiles/"+path, []byte("doomed"))
+		ns := scene.Describe(t, c, "tiles")
 		gateway, followers := cluster.Node(ns.Leader).Endpoint, scene.Without(ns.Replicas, ns.Leader)
-		request := scene.CommitOf("tiles", scene.NewRequestID(t, gateway, "tiles", path), &varvepb.Change{Path: path, Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "source"}}})
+		request := scene.CommitOf("tiles", scene.NewRequestID(t, gateway, "tiles", path), scene.Deletion(path))
 		cluster.Kill(followers...)
 		_, first := scene.Commit(t, gateway, request)
 		scene.WantCode(t, "a commit without a majority", first, client.Unknown, client.Unavailable)
@@ -185,7 +187,7 @@ func TestAWriteThatWasProposedWithoutAMajorityIsUnknownUntilItIsSettled(t *testi
 
 		var outcome varvepb.Outcome
 		err := scene.Call(t, gateway, "Settle", &varvepb.SettleRequest{Namespace: "tiles", RequestId: request.Options.RequestId}, &outcome)
-		applied := slices.Contains(scene.Paths(t, c, "tiles"), path)
+		applied := !slices.Contains(scene.Paths(t, c, "tiles"), path)
 		if scene.Unsettled(err) || applied != (err == nil) || applied && (outcome.Version != head+1 || client.Code(first) != client.Unknown) {
 			t.Fatalf("the commit gave %v; it is settled as version %d, %v; applied is %v", first, outcome.Version, err, applied)
 		}
