@@ -7,6 +7,7 @@
 **Fix.** By the rule of [bug 3](bug-03-old-receipts.md), enough stores to read it must vouch for all that is copied, moved or restored: alone, through S3, in a
 transaction, a branch or a large commit, or by a merge whose `ours` puts its base back. The log's check of a transaction also looks at every intent now, since
 it may come long after the question. A copy that the marks show to be unreadable holds the commit up as a degraded upload does, and then ends it as `unavailable`.
+If such an intent is written behind the check, by `ours` or by planning a large commit again, the check begins anew. The model found that gap.
 
 The trial called a file `damaged` when its nodes were only down. That is a wrong answer, and a test rightly refused it. Here it is `unavailable`.
 
@@ -15,4 +16,4 @@ The model of random histories now demands that a transaction's copies can be rea
 used a copy as its write that needs nothing but the log. Without a majority a copy now fails before it is proposed, so that test deletes a file instead.
 
 **Cost.** A copy, move or rollback pays a query and a call to the stores, and is refused while its source cannot be read, where it used to succeed.
-A transaction's commit applies differently, so builds must not be mixed.
+A transaction's commit applies differently, and a staged commit's row has a new field, so builds must not be mixed.

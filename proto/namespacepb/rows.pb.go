@@ -552,7 +552,9 @@ type StagedCommit struct {
 	// Of the changes that read the first stale path, the last that has been planned again.
 	ReplannedTo []byte `protobuf:"bytes,15,opt,name=replanned_to,json=replannedTo,proto3" json:"replanned_to,omitempty"`
 	// Paths, in order, on which it has lost. A client's transaction is checked to its end all the same, so as to list them.
-	Conflicts     []string `protobuf:"bytes,16,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Conflicts []string `protobuf:"bytes,16,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// An intent that cannot be read has been written behind the check, which must so begin again.
+	Recheck       bool `protobuf:"varint,65,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +699,13 @@ func (x *StagedCommit) GetConflicts() []string {
 		return x.Conflicts
 	}
 	return nil
+}
+
+func (x *StagedCommit) GetRecheck() bool {
+	if x != nil {
+		return x.Recheck
+	}
+	return false
 }
 
 // File is a path's content from the version of its birth until the next commit to the path.
@@ -2475,7 +2484,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x11unprotected_packs\x18V \x01(\x04R\x10unprotectedPacks\x12!\n" +
 	"\fraised_index\x18W \x01(\x04R\vraisedIndex\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
-	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\"\xd7\x03\n" +
+	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\"\xf1\x03\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -2495,7 +2504,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\vstale_limit\x18\x0e \x01(\rR\n" +
 	"staleLimit\x12!\n" +
 	"\freplanned_to\x18\x0f \x01(\fR\vreplannedTo\x12\x1c\n" +
-	"\tconflicts\x18\x10 \x03(\tR\tconflicts\"\xff\x01\n" +
+	"\tconflicts\x18\x10 \x03(\tR\tconflicts\x12\x18\n" +
+	"\arecheck\x18A \x01(\bR\arecheck\"\xff\x01\n" +
 	"\x04File\x12\x14\n" +
 	"\x05birth\x18\x01 \x01(\x04R\x05birth\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12*\n" +

@@ -129,6 +129,7 @@ func (m *StagedCommit) CloneVT() *StagedCommit {
 	r.StalledMs = m.StalledMs
 	r.ClaimsChecked = m.ClaimsChecked
 	r.StaleLimit = m.StaleLimit
+	r.Recheck = m.Recheck
 	if rhs := m.Mend; rhs != nil {
 		tmpContainer := make([]*blockpb.PackId, len(rhs))
 		for k, v := range rhs {
@@ -1186,6 +1187,18 @@ func (m *StagedCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recheck {
+		i--
+		if m.Recheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Conflicts) > 0 {
 		for iNdEx := len(m.Conflicts) - 1; iNdEx >= 0; iNdEx-- {
@@ -3158,6 +3171,9 @@ func (m *StagedCommit) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Recheck {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5397,6 +5413,26 @@ func (m *StagedCommit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Conflicts = append(m.Conflicts, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 65:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Recheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,7 +60,7 @@ func (s *sim) judgeConflict(t *modelTxn, want resolution, got *errs.Error) {
 	untrue := func(p *varvepb.PathVersion) bool {
 		return !slices.Contains(want.lost, p.Path) || p.Version != head[p.Path].at()
 	}
-	if got.Head != s.newest() || len(got.Paths) == 0 || slices.ContainsFunc(got.Paths, untrue) || t.whole && len(got.Paths) != len(want.lost) {
+	if got.Head != s.newest() || len(got.Paths) == 0 || slices.ContainsFunc(got.Paths, untrue) || !t.mayWait && len(got.Paths) != len(want.lost) {
 		breakf("%s got %v at %d on %v, want the paths %v", t.ref, got, got.Head, got.Paths, want.lost)
 	}
 	t.told = got

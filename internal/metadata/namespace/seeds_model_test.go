@@ -108,8 +108,9 @@ type modelTxn struct {
 	waiting *pb.Command
 	// hopedMs is when its commit began to wait, or last saw packs mended.
 	hopedMs uint64
-	// whole says that its uploads were, just before the entry that is being judged.
-	whole bool
+	// whole says that its uploads were, just before the entry that is being judged, and readable that all which it would commit was.
+	// mayWait says that some pack could hold it up.
+	whole, readable, mayWait bool
 }
 
 // ending is how a transaction ended: with a version, or with the code that committing it gives from then on.

@@ -53,8 +53,8 @@ func (s *sim) judgeSpill(t *modelTxn, options *varvepb.CommitOptions, result *pb
 	code := result.Error.GetCode()
 	if code == "" {
 		p := s.asOneCommit(t, s.newest())
-		if p.faults.certain() || !t.whole {
-			breakf("%s made a version, with whole uploads %v, and one commit would fail with %v", t.ref, t.whole, p.faults)
+		if p.faults.certain() || !t.whole || !t.readable {
+			breakf("%s made a version, with whole uploads %v, readable files %v, and one commit would fail with %v", t.ref, t.whole, t.readable, p.faults)
 		}
 		s.reachIf(t.base < s.newest(), "spill over other commits")
 		s.reachIf(!maps.EqualFunc(p.edits, t.edits, func(a, b plainEdit) bool { return a.file.equals(b.file) }), "spill planned again")

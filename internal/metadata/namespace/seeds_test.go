@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -256,7 +257,10 @@ func (s *sim) apply(command *pb.Command) *pb.Result {
 		return s.member.result
 	}
 	for _, t := range s.open {
-		t.whole = (t.waiting != nil || t.ref == command.GetCommitTransaction().GetTransaction()) && s.uploadsAreWhole(t)
+		t.whole, t.readable, t.mayWait = false, false, true
+		if commit := cmp.Or(t.waiting, command).GetCommitTransaction(); commit.GetTransaction() == t.ref {
+			s.lookAtPacks(t, commit.OnConflict)
+		}
 	}
 	before := s.machine.header.CloneVT()
 	s.unixMs = int64(s.Uint64()) >> s.IntN(64)

@@ -184,7 +184,7 @@ func (s *sim) judgeCommitTransaction(command *pb.Command) *pb.Result {
 		return result
 	}
 	overtaken := t.kind == pb.Transaction_KIND_SPILL && s.overtaken(t)
-	if s.pieceWork == pieceWork && !t.busy && t.whole && !overtaken {
+	if s.pieceWork == pieceWork && !t.busy && !t.mayWait && !overtaken {
 		breakf("a small transaction has to wait")
 	}
 	t.waiting, t.hopedMs = command, s.nowMs
@@ -203,7 +203,7 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 		if s.wantDecidedEarly(result, early); !spill && got.version == 0 {
 			return
 		}
-	case got.code == errs.Unavailable && !t.whole && s.nowMs > t.hopedMs+mendPatienceMs:
+	case got.code == errs.Unavailable && t.mayWait && s.nowMs > t.hopedMs+mendPatienceMs:
 		if s.reached["staged commit gave up mending"] = true; !spill {
 			return
 		}
@@ -212,8 +212,8 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 	case got.code == errs.Conflict && len(want.lost) > 0:
 		s.judgeConflict(t, want, result.Error)
 		return
-	case got.code != "" || len(want.lost) > 0 || t.faults.certain() || !t.whole:
-		breakf("%s got %v, with conflicts %v, faults %v, whole uploads %v", t.ref, result, want.lost, t.faults, t.whole)
+	case got.code != "" || len(want.lost) > 0 || t.faults.certain() || !t.whole || !t.readable:
+		breakf("%s got %v, with conflicts %v, faults %v, whole uploads %v, readable files %v", t.ref, result, want.lost, t.faults, t.whole, t.readable)
 	default:
 		s.noteResolved(t, want, commit.OnConflict)
 		s.makeVersion(want.edits, options, t.spelled(), authorOf(t, options))
@@ -222,24 +222,47 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 	s.finish(t, got)
 }
 
-// uploadsAreWhole is what rule 3 asks at a commit. Rule 4 asks that copies can be read.
-func (s *sim) uploadsAreWhole(t *modelTxn) bool {
-	for _, e := range t.edits {
-		if e.file != nil && e.file.uploaded && slices.ContainsFunc(e.file.blocks, func(b *blockpb.Block) bool { return !s.isWhole(s.packHolding(b)) }) {
-			return false
+// lookAtPacks notes what rules 3 and 4 ask of a commit. It may also wait for a file that it has meant to write at some time:
+// a spill at an earlier version, or a transaction for "ours".
+func (s *sim) lookAtPacks(t *modelTxn, onConflict string) {
+	t.whole, t.readable = s.uploadsAreWhole(t), true
+	t.mayWait = !t.whole
+	if !slices.ContainsFunc(s.nodes[1:], func(node *pb.Store) bool { return node.Down }) {
+		return
+	}
+	t.mayWait = t.mayWait || !s.areReadable(t.edits)
+	if t.kind == pb.Transaction_KIND_SPILL {
+		for version := t.base; version <= s.newest(); version++ {
+			t.readable = s.areReadable(s.asOneCommit(t, version).edits)
+			t.mayWait = t.mayWait || !t.readable
 		}
-		if e.file != nil && slices.ContainsFunc(e.file.blocks, func(b *blockpb.Block) bool { return !s.isReadable(s.packHolding(b)) }) {
-			return false
+	} else {
+		t.readable = s.areReadable(s.resolve(t, onConflict).edits)
+		t.mayWait = t.mayWait || (t.triedOurs || onConflict == ours) && !s.areReadable(s.resolve(t, ours).edits)
+	}
+}
+
+func (s *sim) areReadable(all edits) bool {
+	missing := func(shard *blockpb.Shard) bool { return !s.isWhole(&blockpb.Pack{Shards: []*blockpb.Shard{shard}}) }
+	for _, e := range all {
+		for i := 0; e.file != nil && i < len(e.file.blocks); i++ {
+			pack := s.packHolding(e.file.blocks[i])
+			if there := slices.DeleteFunc(slices.Clone(pack.GetShards()), missing); len(there) < int(pack.GetScheme().GetData()) {
+				return false
+			}
 		}
 	}
 	return true
 }
 
-func (m *model) isReadable(pack *blockpb.Pack) bool {
-	there := slices.DeleteFunc(slices.Clone(pack.GetShards()), func(shard *blockpb.Shard) bool {
-		return !m.isWhole(&blockpb.Pack{Shards: []*blockpb.Shard{shard}})
-	})
-	return len(there) >= int(pack.GetScheme().GetData())
+// uploadsAreWhole is what rule 3 asks at a commit.
+func (s *sim) uploadsAreWhole(t *modelTxn) bool {
+	for _, e := range t.edits {
+		if e.file != nil && e.file.uploaded && slices.ContainsFunc(e.file.blocks, func(b *blockpb.Block) bool { return !s.isWhole(s.packHolding(b)) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // observe judges what the last entry did to a transaction without being asked: its jobs, and its staged commit.

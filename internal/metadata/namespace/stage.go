@@ -242,6 +242,7 @@ func (s step) replaceIntent(lease *pb.Lease, path string, old, intent *pb.Intent
 		file := s.head().file(path)
 		tally(l, -1, old, file)
 		tally(l, 1, intent, file)
+		s.noteLate(l, intent)
 	}
 }
 

@@ -17,7 +17,21 @@ func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
 	if l.IntentsChecked && !l.ClaimsChecked {
 		l.ClaimsChecked = s.checkClaims(l, lease, b)
 	}
-	return l.ClaimsChecked && len(l.Stale) == 0
+	if done = l.ClaimsChecked && len(l.Stale) == 0; done && l.Recheck && len(l.Conflicts) == 0 {
+		l.Reset()
+		l.Lease, done = lease.Id, false
+	}
+	return done
+}
+
+// noteLate follows the writing of an intent, which may be nil, that the check will not come upon by itself.
+func (s step) noteLate(l *pb.StagedCommit, intent *pb.Intent) {
+	if s.stores.down > 0 || s.stores.anyReplaced || s.header.FaultyPacks > 0 {
+		s.packsOf(intent.GetFile(), func(pack *blockpb.Pack) bool {
+			l.Recheck = l.Recheck || beyondParity(pack, s.stores.missing)
+			return !l.Recheck
+		})
+	}
 }
 
 func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
