@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -30,23 +31,25 @@ func newCopiesRig(t *testing.T) *rig {
 	return newRig(t, &varvepb.Settings{Protection: new(block.Replicated), BlockSize: new(uint32(wholeBlock))}, 0)
 }
 
-// eachCopy visits the files in which stores keep some bytes, with where those begin.
-func (r *rig) eachCopy(data []byte, visit func(node uint32, path string, at int)) {
+// eachCopy visits the files in which stores keep some bytes of large shards, with where those begin. Such a file never moves,
+// but one of a send that was passed over may vanish.
+func (r *rig) eachCopy(data []byte, visit func(node uint32, path string, at int) error) {
 	r.t.Helper()
 	for node, dir := range r.dirs {
-		for _, folder := range []string{"large", "segments"} {
-			must(r.t, filepath.WalkDir(filepath.Join(dir, folder), func(path string, _ fs.DirEntry, _ error) error {
-				if content, _ := os.ReadFile(path); bytes.Contains(content, data[:64]) {
-					visit(node, path, bytes.Index(content, data[:64]))
+		must(r.t, filepath.WalkDir(filepath.Join(dir, "large"), func(path string, _ fs.DirEntry, _ error) error {
+			content, _ := os.ReadFile(path)
+			if at := bytes.Index(content, data[:64]); at >= 0 {
+				if err := visit(node, path, at); !errors.Is(err, fs.ErrNotExist) {
+					return err
 				}
-				return nil
-			}))
-		}
+			}
+			return nil
+		}))
 	}
 }
 
 func (r *rig) holders(data []byte) (nodes []uint32) {
-	r.eachCopy(data, func(node uint32, _ string, _ int) { nodes = append(nodes, node) })
+	r.eachCopy(data, func(node uint32, _ string, _ int) error { nodes = append(nodes, node); return nil })
 	return nodes
 }
 
@@ -57,26 +60,33 @@ func (r *rig) stopHolders(data []byte) {
 }
 
 func (r *rig) removeCopies(data []byte) {
-	r.eachCopy(data, func(_ uint32, path string, _ int) { must(r.t, os.Remove(path)) })
+	r.eachCopy(data, func(_ uint32, path string, _ int) error { return os.Remove(path) })
 }
 
-func (r *rig) rotCopies(data []byte) (nodes []uint32) {
-	r.eachCopy(data, func(node uint32, path string, at int) {
+func (r *rig) rotCopies(data []byte) {
+	r.eachCopy(data, func(_ uint32, path string, at int) error {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		must(r.t, err)
+		if err != nil {
+			return err
+		}
 		_, err = file.WriteAt([]byte("rot!rot!"), int64(at))
-		must(r.t, err)
-		must(r.t, file.Close())
-		nodes = append(nodes, node)
+		return errors.Join(err, file.Close())
 	})
-	return nodes
 }
 
+// scrubCopies rots a block near its end, and waits until its three stores know.
 func (r *rig) scrubCopies(data []byte) {
-	for _, node := range r.rotCopies(data) {
-		go r.disks[node].Scrub(r.t.Context(), 100*time.Millisecond)
-		r.eventually("scrubbing has found the rot", func() bool { return len(r.disks[node].Faults()) > 0 })
+	r.rotCopies(data[wholeBlock-100:])
+	for _, disk := range r.disks {
+		go disk.Scrub(r.t.Context(), 100*time.Millisecond)
 	}
+	r.eventually("scrubbing has found the rot", func() bool {
+		faults := 0
+		for _, disk := range r.disks {
+			faults += len(disk.Faults())
+		}
+		return faults >= 3
+	})
 }
 
 func (r *rig) publish(to Destination, options *varvepb.CommitOptions, change *pb.Change, content Content) (*varvepb.Outcome, error) {
@@ -165,12 +175,13 @@ func TestALostUploadOfEqualBytesLeavesTheOldCopiesInUse(t *testing.T) {
 	r, data := newCopiesRig(t), random(wholeBlock)
 	r.put(Destination{}, "cited", data)
 	old := map[string]bool{}
-	r.eachCopy(data, func(_ uint32, path string, _ int) { old[path] = true })
+	r.eachCopy(data, func(_ uint32, path string, _ int) error { old[path] = true; return nil })
 	p := r.begin("again", data)
-	r.eachCopy(data, func(_ uint32, path string, _ int) {
-		if !old[path] {
-			must(t, os.Remove(path))
+	r.eachCopy(data, func(_ uint32, path string, _ int) error {
+		if old[path] {
+			return nil
 		}
+		return os.Remove(path)
 	})
 	_, _ = p.Commit(nil)
 	r.wantFile("cited", data)
@@ -279,13 +290,14 @@ func TestASkippedBlockWhoseStoresAreGoneMustBeSent(t *testing.T) {
 func TestABlockThatHasRottedUnseenIsNotOfferedForSkipping(t *testing.T) {
 	t.Parallel()
 	for _, protection := range []string{block.Replicated, block.Erasure} {
-		r, data := newCopiesRig(t), random(2*wholeBlock)
+		const size = 2 * wholeBlock
+		r, data := newRig(t, &varvepb.Settings{Stripe: &block.Scheme{Data: 2, Parity: 2}, BlockSize: new(uint32(size))}, 0), random(2*size)
 		r.put(Destination{Protection: protection}, "a", data)
 		request := &varvepb.FindBlocksRequest{Namespace: tiles, Protection: protection}
-		for _, content := range [][]byte{random(10), data[:wholeBlock], data[wholeBlock:]} {
+		for _, content := range [][]byte{random(10), data[:size], data[size:]} {
 			request.Blocks = append(request.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(block.Describe(content).Sha256), Size: uint64(len(content))})
 		}
-		r.rotCopies(data[wholeBlock-100:])
+		r.rotCopies(data[size-100:])
 		// A store that is slow to answer has a sound block sent too.
 		r.eventually("the sound block is found", func() bool {
 			answer, err := r.FindBlocks(t.Context(), request)
@@ -299,10 +311,14 @@ func TestABlockThatHasRottedUnseenIsNotOfferedForSkipping(t *testing.T) {
 
 func TestASmallUploadHealsAStrongerCopyThatWasLostUnseen(t *testing.T) {
 	t.Parallel()
-	r, data := newRig(t, nil, 0), random(6000)
+	r, data := newRig(t, &varvepb.Settings{Stripe: &block.Scheme{Data: 2, Parity: 3}}, 0), random(6000)
 	r.put(Destination{Protection: block.Erasure}, "a", data)
-	for shard := range 4 {
-		r.rotCopies(data[shard*block.ShardBytes(&block.Scheme{Data: 6, Parity: 3}, len(data)):])
+	stat, err := r.Stat(t.Context(), &varvepb.StatRequest{Namespace: tiles, Path: "a"})
+	must(t, err)
+	for node := range r.disks {
+		if slices.Contains(stat.Blocks[0].Nodes[:4], fmt.Sprint(node)) {
+			r.mesh.Stop(node)
+		}
 	}
 	r.put(Destination{}, "b", data)
 	r.wantFile("b", data)
