@@ -77,6 +77,66 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{0}
 }
 
+type ListReferences_Of int32
+
+const (
+	// The blocks that `changes` put, and the files that they copy, move or restore.
+	ListReferences_OF_CHANGES ListReferences_Of = 0
+	// The transaction's intents. While it has jobs, the answer has only those.
+	ListReferences_OF_TRANSACTION ListReferences_Of = 1
+	// Its intents, whatever its jobs.
+	ListReferences_OF_INTENTS ListReferences_Of = 2
+	// The files of its base that "ours" would put back.
+	ListReferences_OF_OVERRIDDEN ListReferences_Of = 3
+	// Every pack of the namespace, from `from_pack` on.
+	ListReferences_OF_ALL ListReferences_Of = 4
+)
+
+// Enum value maps for ListReferences_Of.
+var (
+	ListReferences_Of_name = map[int32]string{
+		0: "OF_CHANGES",
+		1: "OF_TRANSACTION",
+		2: "OF_INTENTS",
+		3: "OF_OVERRIDDEN",
+		4: "OF_ALL",
+	}
+	ListReferences_Of_value = map[string]int32{
+		"OF_CHANGES":     0,
+		"OF_TRANSACTION": 1,
+		"OF_INTENTS":     2,
+		"OF_OVERRIDDEN":  3,
+		"OF_ALL":         4,
+	}
+)
+
+func (x ListReferences_Of) Enum() *ListReferences_Of {
+	p := new(ListReferences_Of)
+	*p = x
+	return p
+}
+
+func (x ListReferences_Of) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListReferences_Of) Descriptor() protoreflect.EnumDescriptor {
+	return file_namespacepb_commands_proto_enumTypes[1].Descriptor()
+}
+
+func (ListReferences_Of) Type() protoreflect.EnumType {
+	return &file_namespacepb_commands_proto_enumTypes[1]
+}
+
+func (x ListReferences_Of) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListReferences_Of.Descriptor instead.
+func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34, 0}
+}
+
 // Entry is a Command as its leader stamped it.
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -588,8 +648,10 @@ type Commit struct {
 	Packs      []*blockpb.Pack `protobuf:"bytes,2,rep,name=packs,proto3" json:"packs,omitempty"`
 	Protection string          `protobuf:"bytes,3,opt,name=protection,proto3" json:"protection,omitempty"`
 	// Without the request's ID, which the command has.
-	Options       *varvepb.CommitOptions `protobuf:"bytes,7,opt,name=options,proto3" json:"options,omitempty"`
-	Transaction   string                 `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Options     *varvepb.CommitOptions `protobuf:"bytes,7,opt,name=options,proto3" json:"options,omitempty"`
+	Transaction string                 `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The stores have not confirmed some block that the commit reuses. This is its answer, unless it has one for another reason.
+	Unconfirmed   *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,10 +721,17 @@ func (x *Commit) GetTransaction() string {
 	return ""
 }
 
+func (x *Commit) GetUnconfirmed() *varvepb.Error {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The bytes of all the commits. If the gate turns any away, none enters, and the commits that need them are told to send their bytes.
+	// The bytes of all the commits. If the gate turns any away, none enters, and the commits that brought them are told to send their bytes.
 	Packs      []*blockpb.Pack `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
 	Protection string          `protobuf:"bytes,2,opt,name=protection,proto3" json:"protection,omitempty"`
 	// Each is a Commit with a request ID.
@@ -826,10 +895,12 @@ func (x *Begin) GetBranch() string {
 }
 
 type CommitTransaction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Options       *varvepb.CommitOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
-	OnConflict    string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Options     *varvepb.CommitOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	OnConflict  string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
+	// As for a Commit.
+	Unconfirmed   *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +954,13 @@ func (x *CommitTransaction) GetOnConflict() string {
 		return x.OnConflict
 	}
 	return ""
+}
+
+func (x *CommitTransaction) GetUnconfirmed() *varvepb.Error {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
 }
 
 type Renew struct {
@@ -2050,6 +2128,7 @@ type Query struct {
 	//	*Query_ListParts
 	//	*Query_ListUploads
 	//	*Query_ListHeld
+	//	*Query_ListReferences
 	Op            isQuery_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2261,6 +2340,15 @@ func (x *Query) GetListHeld() *ListHeld {
 	return nil
 }
 
+func (x *Query) GetListReferences() *ListReferences {
+	if x != nil {
+		if x, ok := x.Op.(*Query_ListReferences); ok {
+			return x.ListReferences
+		}
+	}
+	return nil
+}
+
 type isQuery_Op interface {
 	isQuery_Op()
 }
@@ -2337,6 +2425,10 @@ type Query_ListHeld struct {
 	ListHeld *ListHeld `protobuf:"bytes,85,opt,name=list_held,json=listHeld,proto3,oneof"`
 }
 
+type Query_ListReferences struct {
+	ListReferences *ListReferences `protobuf:"bytes,65,opt,name=list_references,json=listReferences,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -2372,6 +2464,8 @@ func (*Query_ListParts) isQuery_Op() {}
 func (*Query_ListUploads) isQuery_Op() {}
 
 func (*Query_ListHeld) isQuery_Op() {}
+
+func (*Query_ListReferences) isQuery_Op() {}
 
 // ListHeld asks for a page of the packs that have a shard on a node. Even a replica in recovery answers it.
 type ListHeld struct {
@@ -2839,6 +2933,213 @@ func (x *Find) GetBlocks() []*blockpb.Block {
 	return nil
 }
 
+// ListReferences finds the packs that a commit would publish references to, so that their stores can be asked first (rule 3).
+// It passes over whatever the commit itself would fail to find.
+type ListReferences struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Of          ListReferences_Of      `protobuf:"varint,1,opt,name=of,proto3,enum=varve.namespace.ListReferences_Of" json:"of,omitempty"`
+	Transaction string                 `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Changes     []*Change              `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The file to begin with, and its block.
+	From      string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	FromBlock uint32 `protobuf:"varint,5,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
+	// The request that is to commit the transaction. If the log is at work on that already, there is nothing to find.
+	Request       *varvepb.RequestId `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	FromPack      *blockpb.PackId    `protobuf:"bytes,7,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReferences) Reset() {
+	*x = ListReferences{}
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReferences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReferences) ProtoMessage() {}
+
+func (x *ListReferences) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
+func (*ListReferences) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ListReferences) GetOf() ListReferences_Of {
+	if x != nil {
+		return x.Of
+	}
+	return ListReferences_OF_CHANGES
+}
+
+func (x *ListReferences) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
+}
+
+func (x *ListReferences) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListReferences) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ListReferences) GetFromBlock() uint32 {
+	if x != nil {
+		return x.FromBlock
+	}
+	return 0
+}
+
+func (x *ListReferences) GetRequest() *varvepb.RequestId {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ListReferences) GetFromPack() *blockpb.PackId {
+	if x != nil {
+		return x.FromPack
+	}
+	return nil
+}
+
+type References struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Packs []*blockpb.Pack        `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
+	// For each pack, a file that lies in it.
+	Paths []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// If there is more, it begins after so many of the changes, at this file and block.
+	More        bool            `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	ChangesDone uint32          `protobuf:"varint,4,opt,name=changes_done,json=changesDone,proto3" json:"changes_done,omitempty"`
+	From        string          `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	FromBlock   uint32          `protobuf:"varint,6,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
+	Jobs        []*Change       `protobuf:"bytes,7,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	FromPack    *blockpb.PackId `protobuf:"bytes,8,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
+	// If there is more of some files: how many pages all the namespace's packs would fill.
+	PagesOfAll    uint64 `protobuf:"varint,9,opt,name=pages_of_all,json=pagesOfAll,proto3" json:"pages_of_all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *References) Reset() {
+	*x = References{}
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *References) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*References) ProtoMessage() {}
+
+func (x *References) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use References.ProtoReflect.Descriptor instead.
+func (*References) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *References) GetPacks() []*blockpb.Pack {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *References) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *References) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *References) GetChangesDone() uint32 {
+	if x != nil {
+		return x.ChangesDone
+	}
+	return 0
+}
+
+func (x *References) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *References) GetFromBlock() uint32 {
+	if x != nil {
+		return x.FromBlock
+	}
+	return 0
+}
+
+func (x *References) GetJobs() []*Change {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *References) GetFromPack() *blockpb.PackId {
+	if x != nil {
+		return x.FromPack
+	}
+	return nil
+}
+
+func (x *References) GetPagesOfAll() uint64 {
+	if x != nil {
+		return x.PagesOfAll
+	}
+	return 0
+}
+
 type ListTransactions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Branches      bool                   `protobuf:"varint,1,opt,name=branches,proto3" json:"branches,omitempty"`
@@ -2848,7 +3149,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +3161,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +3174,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -2894,7 +3195,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3207,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3220,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -2950,7 +3251,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3263,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3276,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -3030,7 +3331,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3343,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3356,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -3087,7 +3388,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3400,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3413,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -3162,7 +3463,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3475,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3488,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -3253,7 +3554,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3566,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3579,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -3319,7 +3620,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3632,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3645,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -3398,7 +3699,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3711,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3724,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -3482,7 +3783,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3795,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3808,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -3566,7 +3867,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3879,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3892,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -3630,7 +3931,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3943,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3956,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -3704,7 +4005,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +4017,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +4030,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -3754,7 +4055,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +4067,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +4080,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 type ListSnapshots struct {
@@ -3791,7 +4092,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +4104,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +4117,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -3841,7 +4142,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +4154,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +4167,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -3904,7 +4205,7 @@ type Answer struct {
 	Transactions *varvepb.ListTransactionsResponse `protobuf:"bytes,10,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	// One for each name.
 	Verdicts []Verdict `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=varve.namespace.Verdict" json:"verdicts,omitempty"`
-	// The live blocks of the packs that a Survey found, each pack's together and in order.
+	// The live blocks of the packs that a Survey found, each pack's together and in order. Or those that a Find found.
 	Places []*blockpb.Place `protobuf:"bytes,12,rep,name=places,proto3" json:"places,omitempty"`
 	// The transaction that the query names is due for renewal, whatever the answer.
 	Renew bool `protobuf:"varint,13,opt,name=renew,proto3" json:"renew,omitempty"`
@@ -3918,14 +4219,15 @@ type Answer struct {
 	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
 	Held        *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
-	Voters        []uint64 `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Voters        []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	References    *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4239,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4252,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -4107,6 +4409,13 @@ func (x *Answer) GetVoters() []uint64 {
 	return nil
 }
 
+func (x *Answer) GetReferences() *References {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -4128,7 +4437,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4449,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4462,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -4247,13 +4556,15 @@ type Counted struct {
 	LeastMargin *int32 `protobuf:"zigzag32,24,opt,name=least_margin,json=leastMargin,proto3,oneof" json:"least_margin,omitempty"`
 	// Of the degraded packs.
 	MissingShards uint64 `protobuf:"varint,25,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
+	// Every scheme that some pack has. A commit may ask for its own, and a change of the settings leaves old packs as they are.
+	Schemes       []*varvepb.Scheme `protobuf:"bytes,65,rep,name=schemes,proto3" json:"schemes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4576,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4589,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -4407,6 +4718,13 @@ func (x *Counted) GetMissingShards() uint64 {
 	return 0
 }
 
+func (x *Counted) GetSchemes() []*varvepb.Scheme {
+	if x != nil {
+		return x.Schemes
+	}
+	return nil
+}
+
 var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
@@ -4448,7 +4766,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xdf\x01\n" +
+	"\x02op\"\x92\x02\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -4456,7 +4774,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"protection\x18\x03 \x01(\tR\n" +
 	"protection\x121\n" +
 	"\aoptions\x18\a \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12 \n" +
-	"\vtransaction\x18\b \x01(\tR\vtransactionJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\vtransaction\x18\b \x01(\tR\vtransaction\x121\n" +
+	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmedJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
@@ -4471,12 +4790,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x05 \x01(\x04R\x04salt\x12/\n" +
 	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
-	"\x06branch\x18\x11 \x01(\tR\x06branch\"\x89\x01\n" +
+	"\x06branch\x18\x11 \x01(\tR\x06branch\"\xbc\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
 	"\von_conflict\x18\x03 \x01(\tR\n" +
-	"onConflict\")\n" +
+	"onConflict\x121\n" +
+	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
 	"\x05Renew\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\")\n" +
 	"\x05Abort\x12 \n" +
@@ -4549,7 +4869,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xa3\b\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xef\b\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -4571,7 +4891,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"list_parts\x18\x1f \x01(\v2\x1a.varve.namespace.ListPartsH\x00R\tlistParts\x12A\n" +
 	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploads\x128\n" +
-	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeldB\x04\n" +
+	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeld\x12J\n" +
+	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferencesB\x04\n" +
 	"\x02op\"2\n" +
 	"\bListHeld\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
@@ -4607,7 +4928,38 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\".\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x86\x03\n" +
+	"\x0eListReferences\x122\n" +
+	"\x02of\x18\x01 \x01(\x0e2\".varve.namespace.ListReferences.OfR\x02of\x12 \n" +
+	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
+	"\achanges\x18\x03 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"from_block\x18\x05 \x01(\rR\tfromBlock\x12-\n" +
+	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x120\n" +
+	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\"W\n" +
+	"\x02Of\x12\x0e\n" +
+	"\n" +
+	"OF_CHANGES\x10\x00\x12\x12\n" +
+	"\x0eOF_TRANSACTION\x10\x01\x12\x0e\n" +
+	"\n" +
+	"OF_INTENTS\x10\x02\x12\x11\n" +
+	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
+	"\n" +
+	"\x06OF_ALL\x10\x04\"\xb6\x02\n" +
+	"\n" +
+	"References\x12'\n" +
+	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12!\n" +
+	"\fchanges_done\x18\x04 \x01(\rR\vchangesDone\x12\x12\n" +
+	"\x04from\x18\x05 \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"from_block\x18\x06 \x01(\rR\tfromBlock\x12+\n" +
+	"\x04jobs\x18\a \x03(\v2\x17.varve.namespace.ChangeR\x04jobs\x120\n" +
+	"\tfrom_pack\x18\b \x01(\v2\x13.varve.block.PackIdR\bfromPack\x12 \n" +
+	"\fpages_of_all\x18\t \x01(\x04R\n" +
+	"pagesOfAll\".\n" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
@@ -4694,7 +5046,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x8e\b\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xcb\b\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -4722,7 +5074,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aobjects\x18\x1e \x01(\v2\x18.varve.namespace.ListingR\aobjects\x12)\n" +
 	"\x04weak\x18# \x01(\v2\x15.varve.namespace.WeakR\x04weak\x12)\n" +
 	"\x04held\x18U \x01(\v2\x15.varve.namespace.HeldR\x04held\x12\x16\n" +
-	"\x06voters\x18, \x03(\x06R\x06voters\"\xb5\x02\n" +
+	"\x06voters\x18, \x03(\x06R\x06voters\x12;\n" +
+	"\n" +
+	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
+	"references\"\xb5\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -4732,7 +5087,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rplaces_offset\x18\x06 \x01(\x04R\fplacesOffset\x12\x18\n" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
-	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xeb\x04\n" +
+	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x97\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -4756,7 +5111,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\traw_bytes\x18\x16 \x01(\x04R\brawBytes\x12'\n" +
 	"\x0frecodable_bytes\x18\x17 \x01(\x04R\x0erecodableBytes\x12&\n" +
 	"\fleast_margin\x18\x18 \x01(\x11H\x00R\vleastMargin\x88\x01\x01\x12%\n" +
-	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShardsB\x0f\n" +
+	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
+	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemesB\x0f\n" +
 	"\r_least_marginJ\x04\b\x03\x10\x04*@\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_WAIT\x10\x00\x12\x10\n" +
@@ -4775,218 +5131,233 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 	return file_namespacepb_commands_proto_rawDescData
 }
 
-var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
-	(*Entry)(nil),                            // 1: varve.namespace.Entry
-	(*Command)(nil),                          // 2: varve.namespace.Command
-	(*Commit)(nil),                           // 3: varve.namespace.Commit
-	(*Batch)(nil),                            // 4: varve.namespace.Batch
-	(*Begin)(nil),                            // 5: varve.namespace.Begin
-	(*CommitTransaction)(nil),                // 6: varve.namespace.CommitTransaction
-	(*Renew)(nil),                            // 7: varve.namespace.Renew
-	(*Abort)(nil),                            // 8: varve.namespace.Abort
-	(*Advance)(nil),                          // 9: varve.namespace.Advance
-	(*Swap)(nil),                             // 10: varve.namespace.Swap
-	(*Repair)(nil),                           // 11: varve.namespace.Repair
-	(*Replacement)(nil),                      // 12: varve.namespace.Replacement
-	(*Report)(nil),                           // 13: varve.namespace.Report
-	(*Mended)(nil),                           // 14: varve.namespace.Mended
-	(*Raised)(nil),                           // 15: varve.namespace.Raised
-	(*Checked)(nil),                          // 16: varve.namespace.Checked
-	(*Change)(nil),                           // 17: varve.namespace.Change
-	(*Settle)(nil),                           // 18: varve.namespace.Settle
-	(*CreateSnapshot)(nil),                   // 19: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 20: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 21: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 22: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 23: varve.namespace.TellStores
-	(*Seal)(nil),                             // 24: varve.namespace.Seal
-	(*Result)(nil),                           // 25: varve.namespace.Result
-	(*Refusal)(nil),                          // 26: varve.namespace.Refusal
-	(*Query)(nil),                            // 27: varve.namespace.Query
-	(*ListHeld)(nil),                         // 28: varve.namespace.ListHeld
-	(*Held)(nil),                             // 29: varve.namespace.Held
-	(*Locate)(nil),                           // 30: varve.namespace.Locate
-	(*List)(nil),                             // 31: varve.namespace.List
-	(*Log)(nil),                              // 32: varve.namespace.Log
-	(*Diff)(nil),                             // 33: varve.namespace.Diff
-	(*Find)(nil),                             // 34: varve.namespace.Find
-	(*ListTransactions)(nil),                 // 35: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 36: varve.namespace.Judge
-	(*Survey)(nil),                           // 37: varve.namespace.Survey
-	(*PackOffset)(nil),                       // 38: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 39: varve.namespace.Weak
-	(*Recodable)(nil),                        // 40: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 41: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 42: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 43: varve.namespace.Inspection
-	(*Need)(nil),                             // 44: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 45: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 46: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 47: varve.namespace.Inventories
-	(*Describe)(nil),                         // 48: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 49: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 50: varve.namespace.Census
-	(*Answer)(nil),                           // 51: varve.namespace.Answer
-	(*Located)(nil),                          // 52: varve.namespace.Located
-	(*Counted)(nil),                          // 53: varve.namespace.Counted
-	nil,                                      // 54: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 55: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 56: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 57: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 58: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 59: varve.v1.CommitOptions
-	(Transaction_Kind)(0),                    // 60: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 61: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 62: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 63: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 64: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 65: varve.block.Block
-	(*Object)(nil),                           // 66: varve.namespace.Object
-	(Reuse)(0),                               // 67: varve.namespace.Reuse
-	(*Store)(nil),                            // 68: varve.namespace.Store
-	(*varvepb.Error)(nil),                    // 69: varve.v1.Error
-	(*varvepb.Outcome)(nil),                  // 70: varve.v1.Outcome
-	(*Lease)(nil),                            // 71: varve.namespace.Lease
-	(*Header)(nil),                           // 72: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 73: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 74: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 75: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 76: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 77: varve.namespace.ListUploads
-	(Detail)(0),                              // 78: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 79: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 80: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 81: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 82: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 83: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 84: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 85: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 86: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 87: varve.namespace.Listing
-	(*varvepb.File)(nil),                     // 88: varve.v1.File
+	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
+	(*Entry)(nil),                            // 2: varve.namespace.Entry
+	(*Command)(nil),                          // 3: varve.namespace.Command
+	(*Commit)(nil),                           // 4: varve.namespace.Commit
+	(*Batch)(nil),                            // 5: varve.namespace.Batch
+	(*Begin)(nil),                            // 6: varve.namespace.Begin
+	(*CommitTransaction)(nil),                // 7: varve.namespace.CommitTransaction
+	(*Renew)(nil),                            // 8: varve.namespace.Renew
+	(*Abort)(nil),                            // 9: varve.namespace.Abort
+	(*Advance)(nil),                          // 10: varve.namespace.Advance
+	(*Swap)(nil),                             // 11: varve.namespace.Swap
+	(*Repair)(nil),                           // 12: varve.namespace.Repair
+	(*Replacement)(nil),                      // 13: varve.namespace.Replacement
+	(*Report)(nil),                           // 14: varve.namespace.Report
+	(*Mended)(nil),                           // 15: varve.namespace.Mended
+	(*Raised)(nil),                           // 16: varve.namespace.Raised
+	(*Checked)(nil),                          // 17: varve.namespace.Checked
+	(*Change)(nil),                           // 18: varve.namespace.Change
+	(*Settle)(nil),                           // 19: varve.namespace.Settle
+	(*CreateSnapshot)(nil),                   // 20: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 21: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 22: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 23: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 24: varve.namespace.TellStores
+	(*Seal)(nil),                             // 25: varve.namespace.Seal
+	(*Result)(nil),                           // 26: varve.namespace.Result
+	(*Refusal)(nil),                          // 27: varve.namespace.Refusal
+	(*Query)(nil),                            // 28: varve.namespace.Query
+	(*ListHeld)(nil),                         // 29: varve.namespace.ListHeld
+	(*Held)(nil),                             // 30: varve.namespace.Held
+	(*Locate)(nil),                           // 31: varve.namespace.Locate
+	(*List)(nil),                             // 32: varve.namespace.List
+	(*Log)(nil),                              // 33: varve.namespace.Log
+	(*Diff)(nil),                             // 34: varve.namespace.Diff
+	(*Find)(nil),                             // 35: varve.namespace.Find
+	(*ListReferences)(nil),                   // 36: varve.namespace.ListReferences
+	(*References)(nil),                       // 37: varve.namespace.References
+	(*ListTransactions)(nil),                 // 38: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 39: varve.namespace.Judge
+	(*Survey)(nil),                           // 40: varve.namespace.Survey
+	(*PackOffset)(nil),                       // 41: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 42: varve.namespace.Weak
+	(*Recodable)(nil),                        // 43: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 44: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 45: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 46: varve.namespace.Inspection
+	(*Need)(nil),                             // 47: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 48: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 49: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 50: varve.namespace.Inventories
+	(*Describe)(nil),                         // 51: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 52: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 53: varve.namespace.Census
+	(*Answer)(nil),                           // 54: varve.namespace.Answer
+	(*Located)(nil),                          // 55: varve.namespace.Located
+	(*Counted)(nil),                          // 56: varve.namespace.Counted
+	nil,                                      // 57: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 58: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 59: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 60: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 61: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 62: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 63: varve.v1.Error
+	(Transaction_Kind)(0),                    // 64: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 65: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 66: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 67: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 68: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 69: varve.block.Block
+	(*Object)(nil),                           // 70: varve.namespace.Object
+	(Reuse)(0),                               // 71: varve.namespace.Reuse
+	(*Store)(nil),                            // 72: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 73: varve.v1.Outcome
+	(*Lease)(nil),                            // 74: varve.namespace.Lease
+	(*Header)(nil),                           // 75: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 76: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 77: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 78: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 79: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 80: varve.namespace.ListUploads
+	(Detail)(0),                              // 81: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 82: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 83: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 84: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 85: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 86: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 87: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 88: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 89: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 90: varve.namespace.Listing
+	(*varvepb.File)(nil),                     // 91: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	56,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	21,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	22,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	3,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	18,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	19,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	20,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	57,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
-	6,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
-	5,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	8,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	21,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	22,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	23,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	24,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	7,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	9,   // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	10,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	11,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	13,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	14,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	16,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	15,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	4,   // 23: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	17,  // 24: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	58,  // 25: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	59,  // 26: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	58,  // 27: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	2,   // 28: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	60,  // 29: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	61,  // 30: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	59,  // 31: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	58,  // 32: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	62,  // 33: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	12,  // 34: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	62,  // 35: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	63,  // 36: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	63,  // 37: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	46,  // 38: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	64,  // 39: varve.namespace.Change.change:type_name -> varve.v1.Change
-	65,  // 40: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	66,  // 41: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	67,  // 42: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	68,  // 43: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	69,  // 44: varve.namespace.Result.error:type_name -> varve.v1.Error
-	70,  // 45: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	26,  // 46: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	25,  // 47: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	71,  // 48: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	72,  // 49: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	25,  // 50: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	73,  // 51: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	30,  // 52: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	31,  // 53: varve.namespace.Query.list:type_name -> varve.namespace.List
-	48,  // 54: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	49,  // 55: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	50,  // 56: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	32,  // 57: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	33,  // 58: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	34,  // 59: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	35,  // 60: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	36,  // 61: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	37,  // 62: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	42,  // 63: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	45,  // 64: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	74,  // 65: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	75,  // 66: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	76,  // 67: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	77,  // 68: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	28,  // 69: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	58,  // 70: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	78,  // 71: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	65,  // 72: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	62,  // 73: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	40,  // 74: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	38,  // 75: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	62,  // 76: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	73,  // 77: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	38,  // 78: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	57,  // 79: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	62,  // 80: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	62,  // 81: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	57,  // 82: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	44,  // 83: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	54,  // 84: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	58,  // 85: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	55,  // 86: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	46,  // 87: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	68,  // 88: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	69,  // 89: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	52,  // 90: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	79,  // 91: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	80,  // 92: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	81,  // 93: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	53,  // 94: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	82,  // 95: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	83,  // 96: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	84,  // 97: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 98: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	85,  // 99: varve.namespace.Answer.places:type_name -> varve.block.Place
-	43,  // 100: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	47,  // 101: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	86,  // 102: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	41,  // 103: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	87,  // 104: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	39,  // 105: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	29,  // 106: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	88,  // 107: varve.namespace.Located.file:type_name -> varve.v1.File
-	85,  // 108: varve.namespace.Located.places:type_name -> varve.block.Place
-	66,  // 109: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	65,  // 110: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	73,  // 111: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	57,  // 112: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	59,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	22,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	23,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
+	19,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	20,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	21,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	60,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
+	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
+	9,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	22,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	23,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	24,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	25,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	8,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	10,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	11,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	12,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	14,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	15,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	17,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	16,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	5,   // 23: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	18,  // 24: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	61,  // 25: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	62,  // 26: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	63,  // 27: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	61,  // 28: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 29: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	64,  // 30: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	65,  // 31: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	62,  // 32: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	63,  // 33: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	61,  // 34: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	66,  // 35: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	13,  // 36: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	66,  // 37: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	67,  // 38: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	67,  // 39: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	49,  // 40: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	68,  // 41: varve.namespace.Change.change:type_name -> varve.v1.Change
+	69,  // 42: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	70,  // 43: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	71,  // 44: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	72,  // 45: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	63,  // 46: varve.namespace.Result.error:type_name -> varve.v1.Error
+	73,  // 47: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	27,  // 48: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	26,  // 49: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	74,  // 50: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	75,  // 51: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	26,  // 52: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	76,  // 53: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	31,  // 54: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	32,  // 55: varve.namespace.Query.list:type_name -> varve.namespace.List
+	51,  // 56: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	52,  // 57: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	53,  // 58: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	33,  // 59: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	34,  // 60: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	35,  // 61: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	38,  // 62: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	39,  // 63: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	40,  // 64: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	45,  // 65: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	48,  // 66: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	77,  // 67: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	78,  // 68: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	79,  // 69: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	80,  // 70: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	29,  // 71: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	36,  // 72: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	61,  // 73: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	81,  // 74: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	69,  // 75: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 76: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	18,  // 77: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	59,  // 78: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	66,  // 79: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	61,  // 80: varve.namespace.References.packs:type_name -> varve.block.Pack
+	18,  // 81: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	66,  // 82: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	66,  // 83: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	43,  // 84: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	41,  // 85: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	66,  // 86: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	76,  // 87: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	41,  // 88: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	60,  // 89: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	66,  // 90: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	66,  // 91: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	60,  // 92: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	47,  // 93: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	57,  // 94: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	61,  // 95: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	58,  // 96: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	49,  // 97: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	72,  // 98: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	63,  // 99: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	55,  // 100: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	82,  // 101: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	83,  // 102: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	84,  // 103: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	56,  // 104: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	85,  // 105: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	86,  // 106: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	87,  // 107: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 108: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	88,  // 109: varve.namespace.Answer.places:type_name -> varve.block.Place
+	46,  // 110: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	50,  // 111: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	89,  // 112: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	44,  // 113: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	90,  // 114: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	42,  // 115: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	30,  // 116: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	37,  // 117: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	91,  // 118: varve.namespace.Located.file:type_name -> varve.v1.File
+	88,  // 119: varve.namespace.Located.places:type_name -> varve.block.Place
+	70,  // 120: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	69,  // 121: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	76,  // 122: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	60,  // 123: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	76,  // 124: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	125, // [125:125] is the sub-list for method output_type
+	125, // [125:125] is the sub-list for method input_type
+	125, // [125:125] is the sub-list for extension type_name
+	125, // [125:125] is the sub-list for extension extendee
+	0,   // [0:125] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -5039,15 +5410,16 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListParts)(nil),
 		(*Query_ListUploads)(nil),
 		(*Query_ListHeld)(nil),
+		(*Query_ListReferences)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[52].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   55,
+			NumEnums:      2,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
