@@ -12,6 +12,9 @@ import (
 // appliedKey names the row that commits with every batch.
 const appliedKey = "\x00applied"
 
+// maxWrittenBytes ends a batch. The entries' own size bounds nothing, since a copy of a hundred bytes can write megabytes.
+const maxWrittenBytes = 8 << 20
+
 // appliers is the queue of a pool of goroutines that take turns at the replicas with committed entries.
 // Raft hands out only entries that this node has synced, so the tables are never ahead of the log.
 type appliers struct {
@@ -93,6 +96,15 @@ type outcome struct {
 	changes   []*raftpb.ConfChange // those that took effect
 	rows      *consensuspb.Applied
 	responses []*raftpb.Message
+	// rest has the entries that the batch had no room for, or is nil.
+	rest *outcome
+}
+
+// endAfter leaves all but the first n entries to another batch, and Raft's responses with them.
+func (o *outcome) endAfter(n int) {
+	o.rest = &outcome{entries: o.entries[n:], responses: o.responses}
+	o.entries, o.results, o.responses = o.entries[:n], o.results[:n], nil
+	o.rows.Index, o.rows.Term = o.entries[n-1].GetIndex(), o.entries[n-1].GetTerm()
 }
 
 func (r *replica) apply(work []*raftpb.Message) {
@@ -110,8 +122,17 @@ func (r *replica) apply(work []*raftpb.Message) {
 	r.run(o)
 }
 
-// run applies one batch, and tells the loop.
+// run applies entries in as many batches as their writes need.
 func (r *replica) run(o *outcome) {
+	for ; o != nil; o = o.rest {
+		if r.runBatch(o); o.rest != nil {
+			signal(r.host.inbox.wake)
+		}
+	}
+}
+
+// runBatch applies one batch, and tells the loop.
+func (r *replica) runBatch(o *outcome) {
 	if r.machine == nil || r.stopped() != nil {
 		return
 	}
@@ -147,6 +168,10 @@ func (r *replica) applyBatch(o *outcome) error {
 			batch.Fail(err)
 		} else if len(e.GetData()) > 0 {
 			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
+		}
+		if batch.Bytes() >= maxWrittenBytes && i+1 < len(o.entries) {
+			o.endAfter(i + 1)
+			break
 		}
 	}
 	r.machine.Finish(batch)

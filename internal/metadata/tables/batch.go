@@ -67,6 +67,14 @@ func (b *Batch) deleteRange(lower, upper []byte) {
 	}
 }
 
+// Bytes is the memory that the writes so far take, those that were overwritten included.
+func (b *Batch) Bytes() int {
+	if b.db == nil {
+		return 0
+	}
+	return b.own.sizeBytes()
+}
+
 // Writes returns the batch's writes so far, in a form that can be stored and given to Replay.
 func (b *Batch) Writes() []byte {
 	if !b.open() {
