@@ -161,11 +161,11 @@ func (t *Transaction) Commit(ctx context.Context, options PublishOptions) (Outco
 
 // Abort ends the transaction, and is safe to repeat. One that has committed is a Conflict.
 func (t *Transaction) Abort(ctx context.Context) error {
-	if err := t.check(); err != nil {
+	if err := t.check(); err != nil && !names.IsSpill(t.Ref) {
 		return err
 	}
 	in := &varvepb.TransactionRequest{Namespace: t.Namespace, Transaction: t.Ref}
-	if !names.IsTransaction(t.Ref) {
+	if names.IsName(t.Ref) {
 		// A branch's name can be given again, so a late copy of this request must do nothing.
 		w := write{client: t.client, namespace: t.Namespace, advice: "it is safe to delete it again"}
 		w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -85,6 +86,9 @@ unless it wrote one with --if-absent or --if-version, and "theirs" leaves them a
 
 func (a *app) abortTransaction(ctx context.Context, c *client.Client, args []string) error {
 	t, err := parseTransaction(c, args[0])
+	if namespace, ref, _ := strings.Cut(strings.TrimPrefix(args[0], client.Scheme), "@"); names.IsSpill(ref) {
+		t, err = c.Transaction(namespace, ref), nil // It is a large commit, as `txn ls` shows it.
+	}
 	if err != nil {
 		return err
 	}

@@ -83,6 +83,10 @@ func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result,
 		if err != nil || !result.Error.GetInProgress() {
 			return result, err
 		}
+		if result.SeekFrom > command.GetCommit().GetSeekFrom() && command.GetCommit() != nil {
+			command.GetCommit().SeekFrom = result.SeekFrom
+			continue
+		}
 		r.doubt = r.doubt || result.Error.Code == errs.Unknown
 		if !poll.again(ctx) {
 			return result, nil

@@ -41,7 +41,7 @@ func (g *Gateway) CommitTransaction(ctx context.Context, r *varvepb.CommitTransa
 	return g.decide(ctx, r.Namespace, &pb.Command{Request: r.Options.GetRequestId(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
 }
 
-// AbortTransaction ends a transaction, unless it has committed.
+// AbortTransaction ends a transaction, or a large commit that the log is at work on, unless it has committed.
 func (g *Gateway) AbortTransaction(ctx context.Context, r *varvepb.TransactionRequest) (*varvepb.AbortTransactionResponse, error) {
 	if names.IsName(r.Transaction) {
 		// A branch's name can be given again, so a late copy of this request must do nothing.
@@ -51,16 +51,22 @@ func (g *Gateway) AbortTransaction(ctx context.Context, r *varvepb.TransactionRe
 		return &varvepb.AbortTransactionResponse{}, err
 	}
 	ns, err := g.lookup(ctx, r.Namespace)
-	if err = cmp.Or(err, checkRef(r.Transaction)); err != nil {
+	command := abortCommand(r.Transaction)
+	if command.GetAbort().ByClient = names.IsSpill(r.Transaction); !command.GetAbort().ByClient {
+		err = cmp.Or(err, checkRef(r.Transaction))
+	}
+	if err != nil {
 		return nil, err
 	}
 	var doubt meta.Doubt
-	result, err := g.meta.Propose(ctx, ns, abortCommand(r.Transaction), &doubt)
+	result, err := g.meta.Propose(ctx, ns, command, &doubt)
 	switch {
 	case err != nil && bool(doubt):
 		return nil, errs.New(errs.Unknown, "the transaction may or may not have been aborted; abort it again")
 	case err != nil:
 		return nil, err
+	case result.Error != nil && command.GetAbort().ByClient:
+		return nil, doubt.Explain(g.checkSuccessor(ctx, ns, result.Error)) // An earlier attempt may have ended the spill.
 	case result.Error != nil:
 		// A transaction's end is final, so no earlier attempt can have had another answer.
 		result.Error.Settled = true

@@ -588,8 +588,10 @@ type Commit struct {
 	Packs      []*blockpb.Pack `protobuf:"bytes,2,rep,name=packs,proto3" json:"packs,omitempty"`
 	Protection string          `protobuf:"bytes,3,opt,name=protection,proto3" json:"protection,omitempty"`
 	// Without the request's ID, which the command has.
-	Options       *varvepb.CommitOptions `protobuf:"bytes,7,opt,name=options,proto3" json:"options,omitempty"`
-	Transaction   string                 `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Options     *varvepb.CommitOptions `protobuf:"bytes,7,opt,name=options,proto3" json:"options,omitempty"`
+	Transaction string                 `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The `seek_from` of the last attempt's result.
+	SeekFrom      string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,6 +657,13 @@ func (x *Commit) GetOptions() *varvepb.CommitOptions {
 func (x *Commit) GetTransaction() string {
 	if x != nil {
 		return x.Transaction
+	}
+	return ""
+}
+
+func (x *Commit) GetSeekFrom() string {
+	if x != nil {
+		return x.SeekFrom
 	}
 	return ""
 }
@@ -930,8 +939,10 @@ func (x *Renew) GetTransaction() string {
 }
 
 type Abort struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// A client asks for it, and the transaction is a spill. That ends only if the log is at work on it.
+	ByClient      bool `protobuf:"varint,90,opt,name=by_client,json=byClient,proto3" json:"by_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +982,13 @@ func (x *Abort) GetTransaction() string {
 		return x.Transaction
 	}
 	return ""
+}
+
+func (x *Abort) GetByClient() bool {
+	if x != nil {
+		return x.ByClient
+	}
+	return false
 }
 
 // Advance does a bounded share of the work that is due: jobs, the staged commit, expiry and cleanups.
@@ -1847,6 +1865,8 @@ type Result struct {
 	Refusals []*Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// With an error: the commit is too large for one entry. The request may be sent again as a spill.
 	TooLarge bool `protobuf:"varint,6,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
+	// With an error: a change to a folder, in a transaction, has found no file before this path. The request may be sent again to look on.
+	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	// For Advance: collection had more to do than one piece.
 	More bool `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
 	// For the command's `also_reserve`.
@@ -1921,6 +1941,13 @@ func (x *Result) GetTooLarge() bool {
 		return x.TooLarge
 	}
 	return false
+}
+
+func (x *Result) GetSeekFrom() string {
+	if x != nil {
+		return x.SeekFrom
+	}
+	return ""
 }
 
 func (x *Result) GetMore() bool {
@@ -3778,7 +3805,9 @@ type Answer struct {
 	// The transaction that the query names is due for renewal, whatever the answer.
 	Renew bool `protobuf:"varint,13,opt,name=renew,proto3" json:"renew,omitempty"`
 	// The query has read a branch, so its answer counts only if it is fresh.
-	Branch      bool                      `protobuf:"varint,84,opt,name=branch,proto3" json:"branch,omitempty"`
+	Branch bool `protobuf:"varint,84,opt,name=branch,proto3" json:"branch,omitempty"`
+	// The namespace has had a snapshot, so no other will ever have its name.
+	KeepsName   bool                      `protobuf:"varint,90,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`
 	Inspection  *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	Inventories *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
 	Lost        *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
@@ -3915,6 +3944,13 @@ func (x *Answer) GetRenew() bool {
 func (x *Answer) GetBranch() bool {
 	if x != nil {
 		return x.Branch
+	}
+	return false
+}
+
+func (x *Answer) GetKeepsName() bool {
+	if x != nil {
+		return x.KeepsName
 	}
 	return false
 }
@@ -4309,7 +4345,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xdf\x01\n" +
+	"\x02op\"\xfc\x01\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -4317,7 +4353,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"protection\x18\x03 \x01(\tR\n" +
 	"protection\x121\n" +
 	"\aoptions\x18\a \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12 \n" +
-	"\vtransaction\x18\b \x01(\tR\vtransactionJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\vtransaction\x18\b \x01(\tR\vtransaction\x12\x1b\n" +
+	"\tseek_from\x18Z \x01(\tR\bseekFromJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
@@ -4339,9 +4376,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\von_conflict\x18\x03 \x01(\tR\n" +
 	"onConflict\")\n" +
 	"\x05Renew\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\tR\vtransaction\")\n" +
+	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"F\n" +
 	"\x05Abort\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"\t\n" +
+	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
+	"\tby_client\x18Z \x01(\bR\bbyClient\"\t\n" +
 	"\aAdvance\"X\n" +
 	"\x04Swap\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12'\n" +
@@ -4394,12 +4432,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xdc\x03\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xf9\x03\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
-	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x12\n" +
+	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1b\n" +
+	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x123\n" +
 	"\breserved\x18( \x01(\v2\x17.varve.namespace.ResultR\breserved\x12,\n" +
 	"\x05lease\x18\x04 \x01(\v2\x16.varve.namespace.LeaseR\x05lease\x12\x1d\n" +
@@ -4547,7 +4586,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xe3\a\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x82\b\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -4563,7 +4602,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bverdicts\x18\v \x03(\x0e2\x18.varve.namespace.VerdictR\bverdicts\x12*\n" +
 	"\x06places\x18\f \x03(\v2\x12.varve.block.PlaceR\x06places\x12\x14\n" +
 	"\x05renew\x18\r \x01(\bR\x05renew\x12\x16\n" +
-	"\x06branch\x18T \x01(\bR\x06branch\x12;\n" +
+	"\x06branch\x18T \x01(\bR\x06branch\x12\x1d\n" +
+	"\n" +
+	"keeps_name\x18Z \x01(\bR\tkeepsName\x12;\n" +
 	"\n" +
 	"inspection\x18\x0e \x01(\v2\x1b.varve.namespace.InspectionR\n" +
 	"inspection\x12>\n" +

@@ -33,6 +33,12 @@ const TransactionPrefix = "txn-"
 // IsTransaction reports whether ref is meant as a transaction's.
 func IsTransaction(ref string) bool { return strings.HasPrefix(ref, TransactionPrefix) }
 
+// SpillPrefix begins the ref under which a gateway stages a large commit. No address can hold it.
+const SpillPrefix = "_spill-"
+
+// IsSpill reports whether ref is meant as a spill's.
+func IsSpill(ref string) bool { return strings.HasPrefix(ref, SpillPrefix) }
+
 // IsName reports whether ref is just the name of a snapshot or a branch.
 func IsName(ref string) bool {
 	parsed, ok := parseBase(ref)

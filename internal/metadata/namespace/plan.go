@@ -18,8 +18,9 @@ const (
 	editWork = 4
 	// A plan that must be carried out in one entry may be this many pieces' worth.
 	piecesPerEntry = 4
-	// Beyond this, even changes to single paths are refused. A few of the largest files reach it.
-	maxEntryWork = 10 * MaxFileBlocks
+	// Beyond these, a plan takes not even another change to a single path. A few of the largest files reach them.
+	maxEntryWork  = 10 * MaxFileBlocks
+	maxEntryBytes = 32 << 20
 )
 
 // errPlanFull says that a plan has no room for the rest of a change.
@@ -32,11 +33,15 @@ type plan struct {
 	base tree
 	// deferred leaves conditions on writes to be checked when the edits are committed.
 	deferred bool
-	edits    map[string]*edit
+	// lease is the transaction that the edits are for, or 0 if they are to make a version.
+	lease uint64
+	edits map[string]*edit
 	// changeID is that of the change being planned.
 	changeID []byte
 
 	started, room, promised int
+	// bytes is about what the edits will write.
+	bytes int
 	// rest is where a recursive change that filled the plan goes on.
 	rest string
 
@@ -72,14 +77,17 @@ func (p *plan) paths() []string {
 	return paths
 }
 
-// addAll plans whole changes. Only a recursive one can fill the plan.
+// overfull reports whether the plan has all that one entry may carry out.
+func (p *plan) overfull() bool { return p.work() > maxEntryWork || p.bytes > maxEntryBytes }
+
+// addAll plans whole changes. One change to a single path always fits.
 func (p *plan) addAll(changes []*pb.Change) error {
 	for _, change := range changes {
+		if p.overfull() {
+			return errPlanFull
+		}
 		if err := p.add(change, ""); err != nil {
 			return err
-		}
-		if p.work() > maxEntryWork {
-			return errs.New(errs.Invalid, "the changes touch files with too many blocks for one request; split them")
 		}
 	}
 	return p.verdict()
@@ -179,7 +187,7 @@ func (p *plan) eachSource(change *varvepb.Change, source tree, from string) erro
 // full reports whether to stop before a path. A piece always gets past the one that it starts at.
 func (p *plan) full(path, from string) bool {
 	p.rest = path
-	return p.work() >= p.room && path != from
+	return (p.work() >= p.room || p.overfull()) && path != from
 }
 
 func (p *plan) restore(source tree, folder, from string) (err error) {
@@ -242,7 +250,7 @@ func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded boo
 		if !p.deferred {
 			e.before = p.base.file(path)
 		}
-		p.edits[path] = e
+		p.addEdit(path, e)
 	}
 	if e.after != nil {
 		return errWrittenTwice(path)
@@ -254,12 +262,25 @@ func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded boo
 		p.checkCondition(path, e.before, ifVersion)
 	}
 	p.promised += editWork * (1 + len(file.Blocks))
+	p.bytes += file.SizeVT()
 	return nil
+}
+
+// addEdit counts the rows that a path has already, since to change it is to write them again: a file that dies moves to
+// another table, and a spill's deletion keeps what the spill has written there.
+func (p *plan) addEdit(path string, e *edit) {
+	p.edits[path] = e
+	p.bytes += e.before.SizeVT()
+	if p.lease == 0 {
+		p.bytes += p.bytesToMeet(path)
+	} else if p.deferred && e.before != nil {
+		p.bytes += p.intentAt(p.lease, path).SizeVT()
+	}
 }
 
 func (p *plan) delete(path string, file *pb.File) {
 	if p.edits[path] == nil {
-		p.edits[path] = &edit{before: file}
+		p.addEdit(path, &edit{before: file})
 	}
 	p.edits[path].deletes = true
 	p.promised += editWork

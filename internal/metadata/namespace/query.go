@@ -26,6 +26,8 @@ const (
 	maxPageBlocks    = 20_000
 	maxPageWork      = 150_000
 	maxFound         = 500
+	// A page that has this many bytes takes no more files. With the largest one it still fits in a message.
+	maxPageBytes = 4 << 20
 	// So much metadata takes the room of one block in a page.
 	listedBlockBytes = 64
 )
@@ -50,7 +52,7 @@ func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.A
 		}
 	}()
 	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}}
-	q.loggedMs = max(loggedMs, q.header.LoggedMs)
+	q.loggedMs, q.answer.KeepsName = max(loggedMs, q.header.LoggedMs), q.header.HadSnapshot
 	if err := q.run(asked); err != nil {
 		return &pb.Answer{Error: errs.From(err, errs.Invalid)}
 	}
@@ -195,12 +197,12 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 	if err := cmp.Or(names.CheckPrefix(prefix), names.CheckPrefix(from)); err != nil {
 		return nil, err
 	}
-	page, limit, blocks := &varvepb.ListResponse{At: t.at}, pageFiles(q.GetLimit()), 0
+	page, limit, blocks, bytes := &varvepb.ListResponse{At: t.at}, pageFiles(q.GetLimit()), 0, 0
 	w := t.walk(prefix, from)
 	defer w.close()
 	for path := w.peek(); path != ""; path = w.peek() {
 		file := w.take(path)
-		if file != nil && len(page.Files) == limit || path != from && (t.rows.Work() > maxPageWork || blocks > maxPageBlocks) {
+		if file != nil && len(page.Files) == limit || path != from && (t.rows.Work() > maxPageWork || blocks > maxPageBlocks || bytes > maxPageBytes) {
 			page.Next = []byte(path)
 			break
 		}
@@ -209,7 +211,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 		}
 		if slash := strings.IndexByte(path[len(prefix):], '/'); slash >= 0 && !q.GetRecursive() {
 			folder := path[:len(prefix)+slash+1]
-			page.Files = append(page.Files, &varvepb.File{Path: folder})
+			page.Files, bytes = append(page.Files, &varvepb.File{Path: folder}), bytes+len(folder)
 			w.skipTo(string(tables.After([]byte(folder))))
 			continue
 		}
@@ -221,7 +223,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 			listed.Metadata = metadataMap(file.Metadata)
 			blocks += len(strings.Join(file.Metadata, "")) / listedBlockBytes
 		}
-		page.Files, blocks = append(page.Files, listed), blocks+len(listed.Blocks)
+		page.Files, blocks, bytes = append(page.Files, listed), blocks+len(listed.Blocks), bytes+listed.SizeVT()
 	}
 	return page, nil
 }

@@ -196,7 +196,7 @@ func (s step) clearStaleWrite(lease *pb.Lease, target string) error {
 // planPath plans, at the head, what a change makes of one path that it reads.
 func (s step) planPath(c *pb.Change, path string) (*plan, error) {
 	p := s.newPlan(s.head(), 1)
-	p.deferred, p.changeID = true, c.Id
+	p.deferred, p.lease, p.changeID = true, s.header.StagedCommit.GetLease(), c.Id
 	source, err := p.sourceOf(c.Change)
 	switch file := p.base.file(path); {
 	case err != nil:

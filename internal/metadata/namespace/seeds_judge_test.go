@@ -29,6 +29,11 @@ func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
 	if s.oneIn(3) {
 		s.endBatch()
 	}
+	if result.GetSeekFrom() != "" {
+		command = command.CloneVT()
+		command.GetCommit().SeekFrom = result.SeekFrom
+		return s.deliver(command)
+	}
 	return result
 }
 

@@ -203,8 +203,6 @@ type planner struct {
 	// A spill's conditions on writes are about the head at its commit, not about the tree.
 	spill      bool
 	protection string
-	// inPieces says that a long transaction's recursive change was accepted before it was known to find nothing.
-	inPieces bool
 	// sources, if set, are what refs meant when the changes were sent.
 	sources map[string]files
 }
@@ -265,7 +263,7 @@ func (p planner) find(change *varvepb.Change, source files, from string, missing
 			found = append(found, path)
 		}
 	}
-	if len(found) == 0 && !missingOK && !p.inPieces {
+	if len(found) == 0 && !missingOK {
 		p.faults.add(errs.NotFound)
 		p.require(change.Path, change.IfVersion)
 	}

@@ -108,13 +108,15 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 		p.tree, p.edits = s.history[t.base].files, maps.Clone(t.edits)
 	}
 	job := len(inside.GetJobs()) > 0
-	p.inPieces = job && !p.spill
 	for _, change := range commit.Changes {
 		p.add(change)
 	}
 	switch code := result.Error.GetCode(); {
 	case p.spill && code == "" && inside.GetFailure() != nil:
 		// It need not look at the bytes of a spill that will fail.
+	case result.SeekFrom != "" && !p.spill && s.mayBeLarge(commit) && mayBeJob(commit.Changes) && result.SeekFrom > commit.SeekFrom:
+		s.reached["source sought"] = true
+		return wantInProgress(result, errs.Overloaded)
 	case !p.spill && p.faults.has(code):
 		return result
 	case !p.spill && code == errs.Invalid && s.mayBeLarge(commit) && !mayBeJob(commit.Changes):

@@ -12,8 +12,13 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// maxWorking bounds the transactions that have jobs.
-const maxWorking = 256
+const (
+	// maxWorking bounds the transactions that have jobs.
+	maxWorking = 256
+	// A spill's jobs may add this many pieces' worth of paths, ten million, to twice those that all commits have ever changed.
+	// So any folder can be copied, moved or restored, but one small request cannot multiply a namespace a thousand times.
+	maxGrowthPieces = 2500
+)
 
 // stage writes to a transaction: its packs enter the state, and its changes become intents, or else jobs.
 func (s step) stage(commit *pb.Commit) *pb.Result {
@@ -38,6 +43,11 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 	}
 	s.nameChanges(t, commit.Changes)
 	p, jobs, err := s.planStage(lease, commit.Changes)
+	if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && err == nil {
+		if refused := s.seekSource(lease, commit); refused != nil {
+			return refused
+		}
+	}
 	if err != nil && (t.Kind == pb.Transaction_KIND_LONG || errs.Is(err, errs.Overloaded)) {
 		return failed(err)
 	}
@@ -66,12 +76,13 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 // planStage plans what fits this entry, and returns the rest as jobs, with their sources made versions.
 func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []*pb.Job, err error) {
 	var large []*pb.Change
-	if lease.Transaction.Kind == pb.Transaction_KIND_SPILL {
-		large = slices.DeleteFunc(slices.Clone(changes), func(c *pb.Change) bool { return !recursive(c) })
-		changes = slices.DeleteFunc(slices.Clone(changes), recursive)
-	}
 	p = s.planFor(lease, piecesPerEntry)
-	if err = p.addAll(changes); errors.Is(err, errPlanFull) {
+	if lease.Transaction.Kind == pb.Transaction_KIND_SPILL {
+		large, err = p.addSome(changes)
+	} else if err = p.addAll(changes); errors.Is(err, errPlanFull) {
+		if !slices.ContainsFunc(changes, recursive) {
+			return nil, nil, errs.New(errs.Invalid, "the changes touch files with too many blocks for one write to a transaction; split them")
+		}
 		// A job would read what it, or its neighbours in the request, had already written.
 		if len(changes) > 1 || overlaps(changes[0].Change) {
 			refusal := errs.New(errs.Invalid, "in a transaction, a change to so many files must come alone, and not write where it reads")
@@ -95,7 +106,7 @@ func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []
 		change := large[i].Change.CloneVT()
 		err = s.fixSource(change)
 		if lease.Transaction.Kind == pb.Transaction_KIND_LONG {
-			// It has been accepted, and to fail now would cost the transaction all that it has written.
+			// It is accepted only once its source has been seen, which its first pieces may not reach.
 			excuseAbsence(change)
 		}
 		jobs = append(jobs, &pb.Job{Change: change, Id: large[i].Id})
@@ -103,13 +114,49 @@ func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []
 	return p, jobs, err
 }
 
+// addSome plans a spill's changes, but for those that it leaves to jobs. A put reads nothing, and its gateway has bounded it.
+func (p *plan) addSome(changes []*pb.Change) (left []*pb.Change, err error) {
+	for _, c := range changes {
+		if recursive(c) || c.Change.GetPut() == nil && (p.work() >= p.room || p.overfull()) {
+			left = append(left, c)
+		} else if err := p.add(c, ""); err != nil {
+			return nil, err
+		}
+	}
+	return left, p.verdict()
+}
+
+// seekSource is nil if a change that is to be a client's job has a file to take, or needs none. A job cannot say not_found,
+// since its request has been answered, and to fail would cost the transaction all that it has written. The folder may have
+// any number of files at other versions, so each attempt looks at a piece of it, and says where the next goes on.
+func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
+	change, p := commit.Changes[0].Change, s.planFor(lease, piecesPerEntry)
+	if change.GetRestore() != nil || change.GetDelete().GetMissingOk() || change.GetCopy().GetMissingOk() {
+		return nil
+	}
+	source, err := p.sourceOf(change)
+	if err != nil {
+		return failed(err)
+	}
+	w := source.walk(sourcePath(change), commit.SeekFrom)
+	defer w.close()
+	for next, first := w.peek(), w.peek(); next != ""; next = w.peek() {
+		if p.full(next, first) {
+			return &pb.Result{SeekFrom: next, Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
+		}
+		if w.take(next) != nil {
+			return nil
+		}
+	}
+	return failed(errNoSuchPath(sourcePath(change)))
+}
+
 // planFor begins a plan of a transaction's writes. A spill's changes are one commit's, and so do not see each other.
 func (s step) planFor(lease *pb.Lease, pieces int) *plan {
-	if lease.Transaction.Kind == pb.Transaction_KIND_LONG {
-		return s.newPlan(treeOf(s.rows, s.header, lease), pieces)
-	}
 	p := s.newPlan(treeAt(s.rows, s.header, lease.Transaction.Base), pieces)
-	p.deferred = true
+	if p.lease, p.deferred = lease.Id, lease.Transaction.Kind != pb.Transaction_KIND_LONG; !p.deferred {
+		p.base = treeOf(s.rows, s.header, lease)
+	}
 	return p
 }
 
@@ -286,6 +333,9 @@ func (s step) workOnce() {
 	}
 	if err == nil {
 		err = s.intend(lease, p)
+	}
+	if most := uint64(maxGrowthPieces*s.pieceWork) + 2*s.header.Changes; err == nil && t.Kind == pb.Transaction_KIND_SPILL && t.Intents > most {
+		err = errs.New(errs.Invalid, "the commit changes more than %d paths; make it in a transaction, or in parts", most)
 	}
 	s.fail(lease, err)
 }

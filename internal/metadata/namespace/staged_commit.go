@@ -88,7 +88,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions) *pb.
 	}
 	if done := s.check(l, lease, b); hasLost(l, t) {
 		return s.lose(lease, l)
-	} else if !done {
+	} else if !done || s.meetsTooMuch(s.intendedPaths(lease.Id)) {
 		return nil
 	}
 	if s.holdsUp(s.intendedPaths(lease.Id)) {

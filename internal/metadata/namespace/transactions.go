@@ -22,7 +22,7 @@ const (
 	fateLifeMs = 24 * 3600_000
 
 	// spillPrefix begins no ref that a client can use, since a spill is only a part of its commit until its gateway says.
-	spillPrefix = "_spill-"
+	spillPrefix = names.SpillPrefix
 
 	// A ref is 40 bits: its transaction's number, multiplied so that neighbours look unlike and a slip of
 	// the hand finds none, plus the namespace's salt. These two are each other's inverses, modulo 2^40.
@@ -162,6 +162,14 @@ func (s step) abort(abort *pb.Abort) *pb.Result {
 	ref := abort.GetTransaction()
 	fate, err := readFate(s.rows, s.header, ref)
 	switch lease := s.leases.open[fate.GetLease()]; {
+	case lease != nil && abort.ByClient && lease.Transaction.Commit == nil && len(lease.Transaction.Jobs) == 0:
+		return failed(errs.New(errs.Conflict, "%s is a commit that is still being sent, and ends if its sender stops", ref))
+	case lease != nil && abort.ByClient:
+		// Its sender would take not_found for news of its paths, and would meet unavailable by sending it all again.
+		s.discard(lease, errs.New(errs.Invalid, "somebody has aborted the commit while it was being carried out; nothing was applied"))
+	case lease == nil && abort.ByClient:
+		// A spill leaves no fate, so it cannot be said that this one never committed.
+		return failed(errs.New(errs.NotFound, "%.80q is not under way; the log shows whether it made a version", ref))
 	case lease != nil:
 		s.discard(lease, errs.New(errs.NotFound, "it was aborted, and nothing that it wrote was applied"))
 	case fate.GetVersion() != 0:

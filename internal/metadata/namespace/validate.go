@@ -166,6 +166,33 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 	}
 }
 
+// bytesToMeet is the most that meetStagedCommit may write for a path.
+func (s step) bytesToMeet(path string) int {
+	l := s.header.StagedCommit
+	if l == nil {
+		return 0
+	}
+	intent, folded := s.intentAt(l.Lease, path), &pb.File{}
+	if intent != nil && l.Version != 0 {
+		s.rows.Get(textKey(tableFiles, path), folded)
+	}
+	return intent.SizeVT() + folded.SizeVT()
+}
+
+// meetsTooMuch reports whether one entry cannot meet the staged commit at all of some paths.
+func (s step) meetsTooMuch(paths iter.Seq[string]) bool {
+	if s.header.StagedCommit == nil {
+		return false
+	}
+	bytes := 0
+	for path := range paths {
+		if bytes += s.bytesToMeet(path); bytes > maxEntryBytes {
+			return true
+		}
+	}
+	return false
+}
+
 // claimsOver yields, in order, a transaction's claims on a path and on the folders that it lies in.
 func (s step) claimsOver(lease uint64, path string) iter.Seq[string] {
 	return func(yield func(string) bool) {

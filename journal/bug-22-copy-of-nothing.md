@@ -1,0 +1,14 @@
+# Bug 22. Copying an absent folder into a transaction succeeds
+
+**How it showed.** `cp -r tiles@may/june/` into a transaction exited 0 and copied nothing, if `june/` was large at some other version. The job then committed a dataset with a part missing. Moves and deletions did the same.
+
+**The cause.** Passing over the other versions' files filled the entry before any file was found. The change was accepted as a job, and a job is excused from finding nothing, since to fail would cost the transaction all its work.
+
+**The fix.** Such a change is accepted only once its source has been seen (`seekSource`). An entry that has not found a file says where it stopped, records no outcome, and the gateway sends the request again from there.
+At the folder's end it is `not_found`, and the transaction is unharmed. Letting the job fail would have been shorter, but would have ended a transaction for a mistyped path.
+
+If another writer adds files to that folder of the same transaction during the search, they may be missed, as by a listing of several pages.
+
+**The tests.** `TestAChangeToAnAbsentFolderIsNotFoundInATransactionHoweverLargeThatIsAtOtherVersions`. The model had an exception for this answer, which is gone; 154 of its 10,000 seeds search.
+
+**The cost.** One entry for every few thousand files that are passed over. Commands and results have a new field, and entries apply differently than before.
