@@ -99,6 +99,7 @@ func newRequest(ctx context.Context, method, url string, body io.Reader) (*http.
 	if err != nil {
 		return nil, err
 	}
+	askSame(req)
 	req.Header["Accept"] = []string{varvepb.ContentType}
 	if body != nil {
 		req.Header["Content-Type"] = req.Header["Accept"]
@@ -137,7 +138,7 @@ func receive(w *watchdog, response *http.Response) ([]byte, *failure) {
 		return nil, foreign()
 	}
 	if w.hear(response); response.StatusCode/100 == 2 {
-		return body, nil
+		return body, hearSame(w.ctx, response)
 	}
 	var refusal varvepb.Failure
 	if refusal.UnmarshalVT(body) != nil || !isCode(refusal.GetError().GetCode()) {

@@ -76,7 +76,7 @@ type ListOptions struct {
 	Metadata bool
 	// Limit bounds a page: at most 10,000, and 0 means 1,000.
 	Limit int
-	// From is the Next of the page before. The address must then be pinned to that page's At.
+	// From is the Next of the page before. The address must then be pinned to that page's At, and both pages read under WithSameNamespaces.
 	From []byte
 }
 
@@ -113,7 +113,7 @@ func (c *Client) List(ctx context.Context, prefix Address, options ListOptions) 
 // Pages yields a whole listing, all of it at the version of its first page. An error ends it.
 func (c *Client) Pages(ctx context.Context, prefix Address, options ListOptions) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		prefix, options := prefix, options
+		ctx, prefix, options := WithSameNamespaces(ctx), prefix, options
 		for {
 			page, err := c.List(ctx, prefix, options)
 			if !yield(page, err) || err != nil || len(page.Next) == 0 {

@@ -46,7 +46,7 @@ func (c *Client) Log(ctx context.Context, of Address, options LogOptions) iter.S
 		}
 		limit := min(cmp.Or(max(options.Limit, 0), maxLogPage), maxLogPage)
 		in := &varvepb.LogRequest{Namespace: of.Namespace, Ref: of.Ref, Path: of.Path, Limit: uint32(limit)}
-		for yielded := 0; ; {
+		for ctx, yielded := WithSameNamespaces(ctx), 0; ; {
 			var out varvepb.LogResponse
 			if err := c.query(ctx, c.near(of.Namespace), "Log", in, &out); err != nil {
 				yield(LogEntry{}, err)
@@ -102,7 +102,7 @@ func (c *Client) DiffPages(ctx context.Context, namespace string, options DiffOp
 			return
 		}
 		in := &varvepb.DiffRequest{Namespace: namespace, Prefix: options.Prefix, Limit: uint32(options.Limit)}
-		for {
+		for ctx := WithSameNamespaces(ctx); ; {
 			in.FromRef, in.ToRef = from.Ref, to.Ref
 			var out varvepb.DiffResponse
 			if err := c.query(ctx, c.near(namespace), "Diff", in, &out); err != nil {

@@ -237,6 +237,10 @@ func (r *Reader) get(w *watchdog, options ReadOptions) (io.ReadCloser, Info, *fa
 		return nil, Info{}, decode(w, response, nil)
 	}
 	w.hear(response)
+	if f := hearSame(w.ctx, response); f != nil {
+		_ = response.Body.Close()
+		return nil, Info{}, f
+	}
 	info, err := parseInfo(response, options)
 	if err != nil {
 		_ = response.Body.Close()

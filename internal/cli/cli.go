@@ -30,6 +30,8 @@ type app struct {
 	retryFor   time.Duration
 	configFile string
 	endpoints  []string
+	// namespaceIDs are each NAME=ID.
+	namespaceIDs []string
 	// asNode, if set, makes the client's config: it is for the one command that needs the token, and no key.
 	asNode func() (client.Config, error)
 
@@ -84,6 +86,7 @@ func (a *app) rootCommand() *cobra.Command {
 	flags.DurationVar(&a.retryFor, "retry-for", 15*time.Second, "keep retrying for this long while nothing makes progress")
 	flags.StringVar(&a.configFile, "config", "", "`FILE` with the cluster's endpoints and your key (default: $VARVE_CONFIG, or a default place); for serve, with the node's settings")
 	flags.StringSliceVar(&a.endpoints, "endpoint", nil, "`URL` of a gateway, instead of the config's; may be repeated")
+	flags.StringSliceVar(&a.namespaceIDs, "namespace-id", nil, "`NAME=ID` of the very namespace that is meant, whose numbered versions then read even while the root is down too")
 
 	addGroup(root, "Files:", a.putCommand(), a.syncCommand(), a.getCommand(), a.catCommand(), a.lsCommand(), a.statCommand(), a.duCommand(),
 		a.rmCommand(), a.cpCommand(), a.mvCommand(), a.verifyCommand())
@@ -157,7 +160,7 @@ func (a *app) act(ctx context.Context, args []string, run action) error {
 		return err
 	}
 	defer c.Close()
-	return run(ctx, c, args)
+	return run(client.WithSameNamespaces(ctx, a.namespaceIDs...), c, args)
 }
 
 func (a *app) connect(retryFor time.Duration) (*client.Client, error) {

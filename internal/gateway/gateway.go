@@ -75,6 +75,8 @@ type Gateway struct {
 	refusals       struct{ buffers, staging, stalled atomic.Uint64 }
 
 	leaseLife, transactionLife time.Duration
+	// outages has an outage for the ID of each namespace that was last found without a leader.
+	outages sync.Map
 	// clocks has a *clock for each namespace's ID.
 	clocks       sync.Map
 	smallCluster int
@@ -144,9 +146,13 @@ func (g *Gateway) borrow(ctx context.Context, from *block.Buffers, n int) ([]byt
 func (g *Gateway) lookup(ctx context.Context, name string) (*clusterpb.Namespace, error) {
 	if ns := g.maps.Map().Namespace(name); ns != nil {
 		g.meter.count(ns.Id)
-		return ns, nil
+		return g.keepTo(ctx, ns)
 	}
-	return g.lookupFresh(ctx, name)
+	ns, err := g.lookupFresh(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return g.keepTo(ctx, ns)
 }
 
 func (g *Gateway) lookupFresh(ctx context.Context, name string) (*clusterpb.Namespace, error) {
@@ -190,7 +196,7 @@ func (g *Gateway) ask(ctx context.Context, ns *clusterpb.Namespace, query *pb.Qu
 	fixed := func(ref string) bool { return !names.IsMoving(ref) && !names.IsTransaction(ref) }
 	for poll := newPoll(true); ; {
 		if fixed(query.Ref) && (query.GetDiff() == nil || fixed(query.GetDiff().FromRef)) {
-			answer, err = g.meta.QueryAny(ctx, ns, query)
+			answer, err = g.askFixed(ctx, ns, query)
 		} else {
 			answer, err = g.meta.QueryWithin(ctx, ns, query, g.batches.untilProposal(ns))
 		}

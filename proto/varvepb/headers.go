@@ -26,5 +26,9 @@ const (
 	StandbyMark    = "+"
 )
 
+// HeaderNamespace tells a namespace from an earlier or later one of its name, as NAME=ID. The reply to a read has the one
+// that it read. A request may list some, with spaces between, and is not_found if it meets another under such a name.
+const HeaderNamespace = "Varve-Namespace"
+
 // PreferProcessing, as a request's Prefer header, asks for an interim reply of status 102 if the answer is late.
 const PreferProcessing = "processing"

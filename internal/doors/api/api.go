@@ -61,6 +61,9 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w = p
 	}
 	caller, err := d.guard.Basic(r)
+	if err == nil {
+		r, err = withSame(r)
+	}
 	switch {
 	case err != nil:
 	case route == "files" && (r.Method == http.MethodGet || r.Method == http.MethodHead):
@@ -118,6 +121,9 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 			d.nameGateways(w, request.Name)
 		}
 		response, err := serve(caller.Context(r.Context()), request)
+		if err == nil && isRead(request) {
+			nameFound(r.Context(), w)
+		}
 		if err == nil {
 			writeMessage(w, wantsBinary(r), http.StatusOK, response)
 		}

@@ -47,6 +47,7 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return err
 	}
 	defer download.Close()
+	nameFound(r.Context(), w)
 	if asked != "" && download.Length == 0 {
 		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", download.File.Size))
 		writeError(w, r, http.StatusRequestedRangeNotSatisfiable, errs.New(errs.Invalid, "the range lies outside the file's %d bytes", download.File.Size))

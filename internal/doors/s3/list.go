@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"encoding/base64"
+	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/gateway"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -143,13 +145,14 @@ func (r *request) listObjectsV2() error {
 		return err
 	}
 	startAfter, token := r.query.Get("start-after"), r.query.Get("continuation-token")
-	from := &pb.Listing{After: startAfter}
+	from, namespaceID := &pb.Listing{After: startAfter}, uint64(0)
 	if token != "" {
-		from, err = parseToken(token)
+		from, namespaceID, err = parseToken(token)
 	}
 	if err != nil {
 		return err
 	}
+	r.keepTo(namespaceID)
 	if err := r.fill(l, from, false); err != nil {
 		return err
 	}
@@ -165,18 +168,27 @@ func (r *request) listObjectsV2() error {
 		result.ContinuationToken = &token
 	}
 	if l.last.More {
-		result.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(strconv.FormatUint(l.last.At, 10) + "/" + l.last.After)))
+		next := fmt.Sprintf("%d.%d/%s", l.last.At, gateway.Found(r.ctx).GetId(), l.last.After)
+		result.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(next)))
 	}
 	return r.reply(result)
 }
 
-// parseToken reads the version that a listing began at, and its last key. So its pages never show part of a commit.
-func parseToken(token string) (*pb.Listing, error) {
+// parseToken reads the version that a listing began at, its namespace's ID, and its last key. So its pages never show part
+// of a commit, or go on in another bucket of the same name.
+func parseToken(token string) (_ *pb.Listing, namespaceID uint64, _ error) {
 	text, err := base64.RawURLEncoding.DecodeString(token)
-	version, after, _ := strings.Cut(string(text), "/")
+	began, after, _ := strings.Cut(string(text), "/")
+	version, id, _ := strings.Cut(began, ".")
 	at, versionErr := strconv.ParseUint(version, 10, 64)
-	if cmp.Or(err, versionErr) != nil {
-		return nil, invalidArgument("the continuation token is not one that was given out")
+	namespaceID, idErr := strconv.ParseUint(cmp.Or(id, "0"), 10, 64)
+	if cmp.Or(err, versionErr, idErr) != nil {
+		return nil, 0, invalidArgument("the continuation token is not one that was given out")
 	}
-	return &pb.Listing{At: at, After: after}, nil
+	return &pb.Listing{At: at, After: after}, namespaceID, nil
+}
+
+// keepTo has the rest of the request mean the namespace of that ID. With 0 it means whichever has the name.
+func (r *request) keepTo(namespaceID uint64) {
+	r.ctx = gateway.WithSame(r.ctx, &gateway.Same{IDs: map[string]uint64{r.namespace: namespaceID}})
 }

@@ -30,6 +30,7 @@ import (
 const (
 	kindPropose = transport.KindMeta + iota
 	kindQuery
+	kindLook
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -59,6 +60,7 @@ type Server struct {
 	replicas sync.Map // group → *replica, for namespaces
 	untidy   sync.Map // of groups
 	queries  chan func()
+	looks    chan struct{} // one for each that is under way
 	prompts  chan *replica
 	agenda   agenda
 	news     lastNews
@@ -76,6 +78,7 @@ func Open(c Config) (*Server, error) {
 	s := &Server{
 		net: c.Net, maps: c.Maps, log: c.Log,
 		queries: make(chan func(), maxWaitingQueries),
+		looks:   make(chan struct{}, maxLooks),
 		prompts: make(chan *replica, maxWaitingPrompts),
 		batches: admission.NewLimiter("commits", queueDelay),
 	}
@@ -98,6 +101,7 @@ func Open(c Config) (*Server, error) {
 	}
 	s.handle(kindPropose, s.propose)
 	s.handle(kindQuery, s.query)
+	s.handle(kindLook, func(c call) { s.look(ctx, c) })
 	return s, nil
 }
 

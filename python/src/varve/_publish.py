@@ -10,11 +10,12 @@ import google_crc32c
 from . import _wire
 from ._connection import BROKEN
 from ._gateways import Failure
+from ._same import same_for
 from ._session import Message, Session, Write
 from ._sources import CHUNK_BYTES, Item
 from ._transport import PROTOBUF, Exchange
 from .address import Address
-from .changes import Put
+from .changes import Copy, Put, Restore
 from .records import Outcome
 
 # Up to this much goes in one write, to the namespace's own gateways.
@@ -59,6 +60,13 @@ class Publish:
                 self._take([replace(item, known={}) for item in self._items])
             raise
 
+    def _same(self) -> dict[str, str]:
+        """A source at a pinned version must be that of the namespace which was pinned."""
+        headers: dict[str, str] = {}
+        for ref in {item.change.source_ref for item in self._items if isinstance(item.change, Copy | Restore)}:
+            headers |= same_for(self._session.config, replace(self._to, ref=ref)).headers()
+        return headers
+
     def _advice(self) -> str:
         if self._to.ref:
             return "look at the paths in the transaction, or abort it; a put without a condition can simply be repeated"
@@ -72,7 +80,7 @@ class Publish:
         body = b"".join(self._changes()) + _wire.commit_part(write.mint(), self._options) if self._small else b""
         with self._session.transport.exchange(url, self._to.namespace) as exchange:
             if self._small:
-                exchange.start("POST", self._target, {"Content-Length": str(len(body))}, body)
+                exchange.start("POST", self._target, {"Content-Length": str(len(body)), **self._same()}, body)
             else:
                 self._stream(exchange, write)
             data = exchange.read_all(exchange.reply(), PROTOBUF)
@@ -85,7 +93,7 @@ class Publish:
 
     def _stream(self, exchange: Exchange, write: Write) -> None:
         """Sends as much as the gateway will take. The ID comes last, since without its commit a body publishes nothing."""
-        exchange.start("POST", self._target, {"Transfer-Encoding": "chunked", "Expect": "100-continue"})
+        exchange.start("POST", self._target, {"Transfer-Encoding": "chunked", "Expect": "100-continue", **self._same()})
         exchange.cut_short = True
         with exchange.guard():
             if not exchange.connection.await_consent():

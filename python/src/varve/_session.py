@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from ._gateways import Attempts, Failure
+from ._same import Same
 from ._transport import Transport
 from .config import Config
 from .errors import Unavailable, Unknown
@@ -51,10 +52,10 @@ class Session:
     def attempts(self, near: str | None) -> Attempts:
         return Attempts(self.transport.gateways, near, self.config.retry_budget)
 
-    def query(self, namespace: str, method: str, request: Mapping[str, Any]) -> Message:
+    def query(self, namespace: str, method: str, request: Mapping[str, Any], same: Same | None = None) -> Message:
         """Calls a method that changes nothing."""
         try:
-            return self._repeat(namespace, lambda url: self.transport.call(url, namespace, method, request))
+            return self._repeat(namespace, lambda url: self.transport.call(url, namespace, method, request, same))
         except Failure as failure:
             raise failure.unapplied() from None
 

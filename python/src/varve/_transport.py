@@ -12,6 +12,7 @@ from typing import Any
 
 from ._connection import BROKEN, Connection
 from ._gateways import Failure, Gateways
+from ._same import HEADER, Same
 from .config import Config
 from .errors import Invalid
 
@@ -54,11 +55,13 @@ class Transport:
             else:
                 exchange.connection.close()
 
-    def call(self, url: str, namespace: str, method: str, request: Mapping[str, Any]) -> dict[str, Any]:
-        body = json.dumps(request).encode()
+    def call(self, url: str, namespace: str, method: str, request: Mapping[str, Any], same: Same | None = None) -> dict[str, Any]:
+        body, same = json.dumps(request).encode(), same or Same()
         with self.exchange(url, namespace) as exchange:
-            exchange.start("POST", "/v1/" + method, {"Content-Type": JSON, "Content-Length": str(len(body))}, body)
-            data = exchange.read_all(exchange.reply(), JSON)
+            headers = {"Content-Type": JSON, "Content-Length": str(len(body)), **same.headers()}
+            exchange.start("POST", "/v1/" + method, headers, body)
+            data = exchange.read_all(response := exchange.reply(), JSON)
+        same.hear(response.getheader(HEADER))
         try:
             return dict(json.loads(data))
         except (ValueError, TypeError):

@@ -16,6 +16,7 @@ from ._gateways import chance
 from ._publish import Publish, commit_options
 from ._resume import sent_ahead
 from ._revert import revert
+from ._same import Same, pinning, same_for
 from ._session import Message, Session
 from ._sources import prepare
 from ._trees import lay_out, local_files
@@ -183,8 +184,8 @@ class Client:
         """Whether it lies in a transaction or a branch."""
         return at.in_transaction or at.named and bool(self._ask(at, "List", {"ref": at.ref, "prefix": "/"})["branch"])
 
-    def _base(self, at: Address) -> int:
-        return int(self._ask(at, "List", {"ref": at.ref, "prefix": "/"})["at"])
+    def _base(self, at: Address, same: Same | None = None) -> int:
+        return int(self._ask(at, "List", {"ref": at.ref, "prefix": "/"}, same)["at"])
 
     def _begin(self, at: Address, fields: Message, options: Message, on_conflict: OnConflict = "") -> Transaction:
         request = {"namespace": at.namespace, "ref": at.ref, **fields}
@@ -212,9 +213,10 @@ class Client:
     def ls(self, address: Where, *, recursive: bool = False, metadata: bool = False, page_size: int = 1000) -> Iterator[File]:
         """Yields the paths that start with the address's, in byte order, and all from one version."""
         at, start = Address.parse(address), ""
+        same = self._same(at)
         while True:
             request = {"ref": at.ref, "prefix": at.path, "recursive": recursive, "from": start, "limit": page_size}
-            page = self._ask(at, "List", {**request, "metadata": metadata})
+            page = self._ask(at, "List", {**request, "metadata": metadata}, same)
             yield from map(File._decode, page["files"])
             at, start = at.pin(int(page["at"])), page["next"]
             if not start:
@@ -224,21 +226,22 @@ class Client:
     def pinned(self, address: Where) -> Iterator[str]:
         """Gives the address at the present version, and keeps that from expiring, for reads that must agree with each other."""
         at = Address.parse(address)
+        same = self._same(at)
         if at.ref and at.moving:
-            at = at.pin(self._base(at))
+            at = at.pin(self._base(at, same))
         if at.ref and not (at.ref[0] == "v" and at.ref[1:].isdecimal()):
             yield str(at)
             return
-        version, hold = self._hold(at)
-        with hold or nullcontext():
+        version, hold = self._hold(at, same)
+        with hold or nullcontext(), pinning(self._session.config, at.pin(version), same):
             yield str(at.pin(version))
             if hold:
                 hold.abandon()
 
-    def _hold(self, at: Address) -> tuple[int, Transaction | None]:
+    def _hold(self, at: Address, same: Same) -> tuple[int, Transaction | None]:
         """A hold needs a key and a majority. A read needs neither, so it goes ahead without one."""
         try:
-            described = self._session.query(at.namespace, "GetNamespace", {"name": at.namespace})
+            described = self._session.query(at.namespace, "GetNamespace", {"name": at.namespace}, same)
         except Unavailable:
             if not at.ref:
                 raise
@@ -300,8 +303,9 @@ class Client:
         """Yields, newest first, the commits that changed a file, a folder (which ends in "/") or the namespace."""
         at = Address.parse(address)
         page: Message = {"next": "0"}
+        same = self._same(at)
         while True:
-            page = self._ask(at, "Log", {"ref": at.ref, "path": at.path, "from": page["next"]})
+            page = self._ask(at, "Log", {"ref": at.ref, "path": at.path, "from": page["next"]}, same)
             yield from map(LogEntry._decode, page["entries"])
             if not int(page["next"]):
                 return
@@ -312,11 +316,11 @@ class Client:
         A branch or a transaction alone yields what it has changed.
         """
         old, start = Address.parse(address), ""
-        new = Address(old.namespace, to_ref or "")
+        new, same = Address(old.namespace, to_ref or ""), self._same(old)
         if to_ref is None and self._may_change(old):
-            old, new = new.with_path(old.path).pin(self._base(old)), old
+            old, new = new.with_path(old.path).pin(self._base(old, same)), old
         while True:
-            page = self._ask(old, "Diff", {"from_ref": old.ref, "to_ref": new.ref, "prefix": old.path, "from": start})
+            page = self._ask(old, "Diff", {"from_ref": old.ref, "to_ref": new.ref, "prefix": old.path, "from": start}, same)
             yield from map(Difference._decode, page["differences"])
             old, new, start = old.pin(int(page["from_version"])), new.pin(int(page["to_version"])), page["next"]
             if not start:
@@ -367,5 +371,8 @@ class Client:
         """Returns the names of those that the key may use."""
         return [entry["name"] for entry in self._session.query("", "ListNamespaces", {})["namespaces"]]
 
-    def _ask(self, at: Address, method: str, request: Message) -> Message:
-        return self._session.query(at.namespace, method, {"namespace": at.namespace, **request})
+    def _ask(self, at: Address, method: str, request: Message, same: Same | None = None) -> Message:
+        return self._session.query(at.namespace, method, {"namespace": at.namespace, **request}, same or self._same(at))
+
+    def _same(self, at: Address) -> Same:
+        return same_for(self._session.config, at)

@@ -11,6 +11,7 @@ from urllib.parse import quote
 
 from ._gateways import Failure
 from ._publish import SMALL_BYTES
+from ._same import HEADER, same_for
 from ._session import Session
 from ._sources import CHUNK_BYTES
 from .address import Address
@@ -33,7 +34,8 @@ class Found:
 
 
 def look_up(session: Session, address: Address) -> tuple[File, Found]:
-    reply = session.query(address.namespace, "Stat", {"namespace": address.namespace, "ref": address.ref, "path": address.path})
+    request = {"namespace": address.namespace, "ref": address.ref, "path": address.path}
+    reply = session.query(address.namespace, "Stat", request, same_for(session.config, address))
     file = File._decode(reply["file"])
     blocks = tuple((block["sha256"], int(block["size"])) for block in reply["blocks"])
     return file, Found(address.pin(int(reply["at"])), file.etag, not address.ref, blocks)
@@ -79,9 +81,11 @@ class Download:
 
     def _attempt(self, url: str) -> Generator[bytes, None, None]:
         address = self._found.address
+        same = same_for(self._session.config, address)
         with self._session.transport.exchange(url, address.namespace) as exchange:
-            exchange.start("GET", f"/v1/files/{address.host}/{_escape(address.path)}", self._headers())
+            exchange.start("GET", f"/v1/files/{address.host}/{_escape(address.path)}", self._headers() | same.headers())
             response = exchange.reply()
+            same.hear(response.getheader(HEADER))
             left = self._accept(url, response)
             while left:
                 with exchange.guard():

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+type sameKey struct{}
+
+// sameNamespaces is what replies have said of the namespaces that some work has read, each as HeaderNamespace has it.
+type sameNamespaces struct {
+	mu   sync.Mutex
+	seen []string
+}
+
+// WithSameNamespaces is for work of several requests. Once one of them has read a namespace, the others mean that very
+// one: if it is deleted they fail with NotFound, even if another has its name by then, and versions of the same numbers.
+// A listing, a log and a diff see to this by themselves. The work may begin with some that are known, each as NAME=ID.
+func WithSameNamespaces(ctx context.Context, known ...string) context.Context {
+	if ctx.Value(sameKey{}) != nil && len(known) == 0 {
+		return ctx
+	}
+	return context.WithValue(ctx, sameKey{}, &sameNamespaces{seen: slices.Clone(known)})
+}
+
+// askSame has a request name the namespaces that its work has read.
+func askSame(req *http.Request) {
+	if same, is := req.Context().Value(sameKey{}).(*sameNamespaces); is {
+		same.mu.Lock()
+		defer same.mu.Unlock()
+		if len(same.seen) > 0 {
+			req.Header.Set(varvepb.HeaderNamespace, strings.Join(same.seen, " "))
+		}
+	}
+}
+
+// hearSame notes the namespace that a reply is about. It may be another if two first requests were under way at once.
+func hearSame(ctx context.Context, response *http.Response) *failure {
+	same, is := ctx.Value(sameKey{}).(*sameNamespaces)
+	if !is {
+		return nil
+	}
+	heard := response.Header.Get(varvepb.HeaderNamespace)
+	name, _, named := strings.Cut(heard, "=")
+	same.mu.Lock()
+	defer same.mu.Unlock()
+	switch {
+	case !named || slices.Contains(same.seen, heard):
+	case slices.ContainsFunc(same.seen, func(seen string) bool { return strings.HasPrefix(seen, name+"=") }):
+		return localFailure(errs.New(NotFound, "the namespace %.80q has been deleted while it was being read", name))
+	default:
+		same.seen = append(same.seen, heard)
+	}
+	return nil
+}

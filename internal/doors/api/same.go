@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// withSame keeps a request to the namespaces that it names by their IDs.
+func withSame(r *http.Request) (*http.Request, error) {
+	same := &gateway.Same{}
+	for each := range strings.FieldsSeq(strings.Join(r.Header[varvepb.HeaderNamespace], " ")) {
+		name, digits, _ := strings.Cut(each, "=")
+		id, err := strconv.ParseUint(digits, 10, 64)
+		if err != nil || id == 0 {
+			return r, errs.New(errs.Invalid, "%s lists namespaces as NAME=ID, with spaces between", varvepb.HeaderNamespace)
+		}
+		if same.IDs == nil {
+			same.IDs = map[string]uint64{}
+		}
+		same.IDs[name] = id
+	}
+	return r.WithContext(gateway.WithSame(r.Context(), same)), nil
+}
+
+// nameFound says which namespace a read has been answered from.
+func nameFound(ctx context.Context, w http.ResponseWriter) {
+	if ns := gateway.Found(ctx); ns != nil {
+		w.Header().Set(varvepb.HeaderNamespace, ns.Name+"="+strconv.FormatUint(ns.Id, 10))
+	}
+}
+
+func isRead(request any) bool {
+	switch request.(type) {
+	case *varvepb.GetNamespaceRequest, *varvepb.StatRequest, *varvepb.ListRequest, *varvepb.LogRequest, *varvepb.DiffRequest,
+		*varvepb.ListSnapshotsRequest, *varvepb.ListLostRequest:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// outageMemory is how long after a read has found no leader the next need not wait for an election.
+const outageMemory = 30 * time.Second
+
+// outage is the last time that a namespace was found without a leader, and what a fresh read was told of that.
+type outage struct {
+	seen time.Time
+	err  error
+}
+
+// askFixed reads at a snapshot or a numbered version. What those hold never changes, but the snapshot can be removed and the
+// namespace deleted, which a replica may have missed. So the group is asked, and one replica's word is taken only in an outage.
+func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
+	known, _ := g.outages.Load(ns.Id)
+	last, _ := known.(outage)
+	if time.Since(last.seen) > outageMemory || g.meta.IsLed(ctx, ns.Id) {
+		if known != nil {
+			g.outages.Delete(ns.Id)
+		}
+		answer, _, err := g.meta.Query(ctx, ns, query)
+		if answer != nil || !errs.Is(err, errs.Unavailable) || g.meta.IsLed(ctx, ns.Id) {
+			return answer, err
+		}
+		last.err = err
+	}
+	if ctx.Err() != nil {
+		return nil, last.err // The search was cut short, and so shows no outage.
+	}
+	g.outages.Store(ns.Id, outage{time.Now(), last.err})
+	answer := g.meta.QueryStale(ctx, ns, query)
+	if answer == nil {
+		return nil, errs.From(last.err, errs.Unavailable).CloneVT()
+	}
+	// The name may have a new owner, with other files under the same numbers, and only the root can rule that out.
+	meant := answer.KeepsName || query.GetLocate().GetEtag() != "" || sameOf(ctx).given(ns)
+	if !meant || g.maps.Map().Namespace(ns.Name).GetId() != ns.Id {
+		switch now, err := g.lookupFresh(ctx, ns.Name); {
+		case errs.Is(err, errs.Unavailable) && !meant:
+			return nil, errs.New(errs.Unavailable, "neither namespace %[1]s nor the root group answers, so its name may have a new owner. "+
+				"To read the one that this node knows, give --namespace-id %[1]s=%[2]d, or that as the header %[3]s", ns.Name, ns.Id, varvepb.HeaderNamespace)
+		case err != nil:
+			return nil, err
+		case now.Id != ns.Id:
+			return nil, errRecreated(ns.Name)
+		}
+	}
+	return answer, nil
+}

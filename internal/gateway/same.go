@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+type sameKey struct{}
+
+// Same keeps work of several requests to the namespaces that it began in, although their names can be given again.
+type Same struct {
+	// IDs has, by name, those that the caller has met before.
+	IDs   map[string]uint64
+	found atomic.Pointer[clusterpb.Namespace]
+}
+
+// WithSame has every request under the context keep to the namespaces that are named, and say which one it has found.
+func WithSame(ctx context.Context, same *Same) context.Context {
+	return context.WithValue(ctx, sameKey{}, same)
+}
+
+// Found returns the last namespace that a request under the context has used, or nil.
+func Found(ctx context.Context) *clusterpb.Namespace {
+	if same := sameOf(ctx); same != nil {
+		return same.found.Load()
+	}
+	return nil
+}
+
+func sameOf(ctx context.Context) *Same {
+	same, _ := ctx.Value(sameKey{}).(*Same)
+	return same
+}
+
+// given reports whether the caller has named this very namespace.
+func (s *Same) given(ns *clusterpb.Namespace) bool { return s != nil && s.IDs[ns.Name] == ns.Id }
+
+// keepTo returns the namespace that has been found under a name, unless the caller means another.
+func (g *Gateway) keepTo(ctx context.Context, ns *clusterpb.Namespace) (_ *clusterpb.Namespace, err error) {
+	same := sameOf(ctx)
+	if same == nil {
+		return ns, nil
+	}
+	if same.IDs[ns.Name] != 0 && !same.given(ns) {
+		// Either the caller or this node is behind.
+		if ns, err = g.lookupFresh(ctx, ns.Name); err != nil {
+			return nil, err
+		}
+		if !same.given(ns) {
+			return nil, errs.New(errs.NotFound, "the namespace %q has been deleted since this work began, and another has its name", ns.Name)
+		}
+	}
+	same.found.Store(ns)
+	return ns, nil
+}

@@ -1,0 +1,122 @@
+package meta
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	// secondOpinions is how many other nodes are asked whether they can find a leader.
+	secondOpinions = 6
+	// lookTimeout leaves a node that looks for another the time to answer.
+	lookTimeout = attemptTimeout * 2 / 3
+	maxLooks    = 1024
+)
+
+// IsLed reports whether a namespace has a leader that this node, or one of a few others, can reach just now. That tells an
+// outage from a cut that parts only this node from the majority. It waits for no election.
+func (c *Client) IsLed(ctx context.Context, group uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	var led atomic.Bool
+	var looks sync.WaitGroup
+	look := func(finds func() bool) {
+		looks.Go(func() {
+			if finds() {
+				led.Store(true)
+				cancel()
+			}
+		})
+	}
+	look(func() bool { return c.findsLeader(ctx, group) })
+	for _, peer := range c.others() {
+		look(func() bool {
+			data, err := c.net.Call(ctx, peer, transport.Calls, kindLook, &metapb.Request{Group: group})
+			reply := &metapb.Reply{}
+			return err == nil && reply.UnmarshalVT(data) == nil && !reply.Elsewhere
+		})
+	}
+	looks.Wait()
+	return led.Load()
+}
+
+func (c *Client) others() (peers []transport.Peer) {
+	nodes := c.maps.Map().Nodes()
+	for _, i := range rand.Perm(len(nodes)) {
+		if node := nodes[i]; node.GetMeta() && !node.Down && node.Id != c.net.Self().Node && !c.net.Suspect(node.Id) {
+			if peers = append(peers, cluster.Peer(node)); len(peers) == secondOpinions {
+				break
+			}
+		}
+	}
+	return peers
+}
+
+// findsLeader asks each replica once for a fresh read. One that is too busy for that counts if another names it as leader.
+func (c *Client) findsLeader(ctx context.Context, group uint64) bool {
+	replicas := slices.DeleteFunc(slices.Clone(c.maps.Map().Leaders(group)), c.suspect)
+	query := &pb.Query{Ref: names.VersionRef(0), Op: &pb.Query_List{List: &pb.List{Prefix: "/"}}}
+	replies := make([]*metapb.Reply, len(replicas))
+	var calls sync.WaitGroup
+	for i, replica := range replicas {
+		calls.Go(func() {
+			s := c.search(kindQuery, &metapb.Request{Group: group, Body: encode(query)}, "", nil)
+			s.asked = consensus.ReplicaID(replica)
+			defer s.dropLate()
+			replies[i], _ = s.ask(ctx, lookTimeout) // A replica that fails has no reply.
+		})
+	}
+	calls.Wait()
+	return slices.ContainsFunc(replies, func(reply *metapb.Reply) bool {
+		named := slices.Index(replicas, reply.GetLeader())
+		return reply != nil && !reply.Elsewhere || named >= 0 && replies[named] == nil && !c.suspect(replicas[named])
+	})
+}
+
+func (c *Client) suspect(replica uint64) bool {
+	return c.net.Suspect(consensus.ReplicaID(replica).Peer().Node)
+}
+
+// look is findsLeader for another node.
+func (s *Server) look(ctx context.Context, c call) {
+	select {
+	case s.looks <- struct{}{}:
+	default:
+		c.refuse(errs.New(errs.Overloaded, "too many nodes ask for a leader"))
+		return
+	}
+	go func() {
+		defer func() { <-s.looks }()
+		c.reply(&metapb.Reply{Elsewhere: !NewClient(s.net, s.maps).findsLeader(ctx, c.Group)}, nil)
+	}()
+}
+
+// QueryStale returns the answer of the first replica that has one, however far behind it is, or nil. That a replica has
+// not got something proves nothing, and nor does what it has of a branch.
+func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) *pb.Answer {
+	replicas := c.maps.Map().Leaders(ns.Id)
+	if len(replicas) == 0 {
+		replicas = ns.Replicas
+	}
+	for _, replica := range replicas {
+		if c.suspect(replica) {
+			continue
+		}
+		if answer, err := c.QueryReplica(ctx, ns, replica, query); err == nil && !answer.Branch {
+			return answer
+		}
+	}
+	return nil
+}

@@ -1,0 +1,196 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+)
+
+// laggard is a follower of "tiles", which has one file. It has applied all that there is, and is about to miss the rest.
+type laggard struct {
+	*site
+	follower      *process
+	fellows, rest []*process
+	// near asks the follower's gateway, once, and far those of its fellows.
+	near, far *client.Client
+}
+
+func newLaggard(t *testing.T, snapshot string) laggard {
+	s, ctx := newSite(t), t.Context()
+	nodes := s.found("abcde")
+	l := laggard{site: s, far: s.client(nodes[0])}
+	_, err := l.far.CreateNamespace(ctx, "tiles", copiesOn(2))
+	must(t, err)
+	l.put("old")
+	if snapshot != "" {
+		_, err = l.far.CreateSnapshot(ctx, "tiles", "", snapshot)
+		must(t, err)
+	}
+	ns, err := l.far.GetNamespace(ctx, "tiles")
+	must(t, err)
+	for _, p := range nodes {
+		if l.follower == nil && p.Name != ns.Leader && slices.Contains(ns.Replicas, p.Name) {
+			l.follower = p
+		} else if slices.Contains(ns.Replicas, p.Name) {
+			l.fellows = append(l.fellows, p)
+		}
+	}
+	l.rest = without(nodes, l.follower)
+	l.far, err = client.New(client.Config{
+		Endpoints: []string{l.fellows[0].Advertise, l.fellows[1].Advertise}, Transport: s.transport(), RetryBudget: patience,
+	})
+	must(t, err)
+	t.Cleanup(l.far.Close)
+	l.near, err = client.New(client.Config{Endpoints: []string{l.follower.Advertise}, Transport: s.transport(), RetryBudget: time.Millisecond})
+	must(t, err)
+	t.Cleanup(l.near.Close)
+	// Without its fellows a follower may not have heard of the last commit. Alone with the leader it must have.
+	for _, p := range l.fellows {
+		if p.Name != ns.Leader {
+			l.cut(p, without(nodes, p))
+		}
+	}
+	for range 3 {
+		s.await("an entry commits", func() bool {
+			_, err := l.far.Begin(ctx, "tiles", client.BeginOptions{ReadOnly: true, TTL: time.Second})
+			return err == nil
+		})
+	}
+	s.heal()
+	s.awaitSettled(nodes)
+	return l
+}
+
+func (l laggard) put(path string) {
+	l.t.Helper()
+	_, err := l.far.Publish(l.t.Context(), "tiles", []client.Change{client.Put(path, client.Bytes(nil))}, client.PublishOptions{})
+	must(l.t, err)
+}
+
+// cut parts one node from some others, both ways.
+func (l laggard) cut(one *process, from []*process) {
+	among := func(address string) bool {
+		return slices.ContainsFunc(from, func(p *process) bool { return p.Advertise == address })
+	}
+	l.partition(func(a, b string) bool { return a == one.Advertise && among(b) || b == one.Advertise && among(a) })
+}
+
+// list returns the path that the follower's gateway finds at a ref, or else the code of its error.
+func (l laggard) list(ctx context.Context, ref string) string {
+	page, err := l.near.List(ctx, client.Address{Namespace: "tiles", Ref: ref}, client.ListOptions{})
+	if err != nil {
+		return client.Code(err)
+	}
+	return page.Files[0].Path
+}
+
+// answer is list, repeated until the gateway can say.
+func (l laggard) answer(ctx context.Context, ref string) (got string) {
+	l.t.Helper()
+	l.await("the follower's gateway answers", func() bool { got = l.list(ctx, ref); return got != client.Unavailable })
+	return got
+}
+
+func (l laggard) removeSnapshot(name string) {
+	l.t.Helper()
+	must(l.t, l.far.DeleteSnapshot(l.t.Context(), "tiles", name))
+}
+
+func TestARemovedSnapshotIsGoneAtAFollowerThatIsCutOffFromItsFellows(t *testing.T) {
+	l := newLaggard(t, "draft")
+	l.cut(l.follower, l.fellows)
+	l.removeSnapshot("draft")
+	for range 2 {
+		if got := l.list(t.Context(), "draft"); got != client.Unavailable && got != client.NotFound {
+			t.Fatalf("the removed snapshot gave %q", got)
+		}
+	}
+}
+
+// A node that reaches nobody cannot tell this from an outage, in which snapshots must read (journal, bug 21).
+func TestASnapshotReadsAtAReplicaThatReachesNobody(t *testing.T) {
+	l := newLaggard(t, "draft")
+	l.cut(l.follower, l.rest)
+	l.await("the snapshot reads", func() bool { return l.list(t.Context(), "draft") == "old" })
+	l.await("its version reads", func() bool { return l.list(t.Context(), "v1") == "old" })
+	l.removeSnapshot("draft")
+	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removed snapshot reads at a replica that is cut off from every other node")
+	l.heal()
+	l.await("the snapshot is gone", func() bool { return l.list(t.Context(), "draft") == client.NotFound })
+}
+
+func TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName(t *testing.T) {
+	l, ctx := newLaggard(t, ""), t.Context()
+	begun := client.WithSameNamespaces(ctx)
+	l.await("a read begins", func() bool { return l.list(begun, "v1") == "old" })
+	l.cut(l.follower, l.rest)
+	l.await("a read that has begun goes on without anybody", func() bool { return l.list(begun, "v1") == "old" })
+
+	must(t, l.far.DeleteNamespace(ctx, "tiles"))
+	_, err := l.far.CreateNamespace(ctx, "tiles", copiesOn(2))
+	must(t, err)
+	l.put("new")
+	if got := l.list(ctx, "v1"); got != client.Unavailable {
+		t.Fatalf("version 1 was acknowledged with \"new\", and a node that knows nothing of that gave %q", got)
+	}
+	l.heal()
+	l.await("the successor reads", func() bool { return l.list(ctx, "v1") == "new" })
+	if got := l.answer(begun, "v1"); got != client.NotFound {
+		t.Fatalf("a read that began in the deleted namespace gave %q", got)
+	}
+}
+
+func TestANumberedVersionReadsWithoutItsGroupWhileTheRootVouchesForItsName(t *testing.T) {
+	l := newLaggard(t, "")
+	if voters, _ := l.byRoot(l.rest); len(voters) < len(l.rest) {
+		t.Fatalf("the root has only %d voters beside the follower", len(voters))
+	}
+	for _, p := range l.fellows {
+		must(t, p.stop())
+	}
+	l.await("the version reads", func() bool { return l.list(t.Context(), "v1") == "old" })
+}
+
+func TestTheLastReplicaOfAClusterSaysHowToReadItsNumberedVersions(t *testing.T) {
+	l := newLaggard(t, "")
+	for _, p := range l.rest {
+		must(t, p.stop())
+	}
+	var advice []string
+	l.await("the refusal names the namespace", func() bool {
+		_, err := l.near.List(t.Context(), client.Address{Namespace: "tiles", Ref: "v1"}, client.ListOptions{})
+		advice = regexp.MustCompile(`--namespace-id (tiles=\d+)`).FindStringSubmatch(fmt.Sprint(err))
+		return advice != nil
+	})
+	if got := l.answer(client.WithSameNamespaces(t.Context(), advice[1]), "v1"); got != "old" {
+		t.Fatalf("version 1 gave %q", got)
+	}
+}
+
+func TestAListingDoesNotGoOnInItsNamespacesSuccessor(t *testing.T) {
+	s, ctx := newSite(t), t.Context()
+	c := s.client(s.found("abc")[0])
+	fill := func(paths ...string) {
+		_, err := c.CreateNamespace(ctx, "tiles", copiesOn(2))
+		must(t, err)
+		_, err = c.Publish(ctx, "tiles", []client.Change{client.Put(paths[0], client.Bytes(nil)), client.Put(paths[1], client.Bytes(nil))}, client.PublishOptions{})
+		must(t, err)
+	}
+	fill("a-old", "b-old")
+	var got []string
+	for file, err := range c.Files(ctx, client.Address{Namespace: "tiles"}, client.ListOptions{Limit: 1}) {
+		if got = append(got, file.Path+client.Code(err)); len(got) == 1 {
+			must(t, c.DeleteNamespace(ctx, "tiles"))
+			fill("a-new", "c-new")
+		}
+	}
+	if !slices.Equal(got, []string{"a-old", client.NotFound}) {
+		t.Fatalf("the listing gave %q", got)
+	}
+}

@@ -1,0 +1,20 @@
+# Bug 20. A deleted namespace is read under its successor's name
+
+**How it showed.** A node that had missed the deletion listed the old `tiles@v1` after the new version 1 was acknowledged. And with no fault at all, a slow `get -r` went on in the successor, and exited 0 with files of both.
+
+**The cause.** A version was named by the namespace's name and a number, and both can be given again. Any replica answered for it.
+
+**The fix.**
+
+- A numbered read asks the group, and takes one replica's word only in an outage (bug 21). Even then the name must be beyond doubt: the root vouches for it, or the namespace has had a snapshot
+  and so keeps its name for ever, or the reader has given the namespace's ID or the file's etag.
+- The reply to a read has `Varve-Namespace: NAME=ID`. A request that sends it back is `not_found` in any other namespace of that name, be it a read or a write.
+  Every command does so, as do the Go client's listings, logs and diffs, and any work under `WithSameNamespaces`. So do Python's, and whatever uses a `pinned` address in the same process.
+  S3's continuation token holds the ID. Resumed downloads already compared etags.
+
+A bare `tiles@v1` that is kept outside such work, in a script or a bookmark, means version 1 of whichever namespace has the name now. Snapshots are for that.
+
+**The tests.** `TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName`; `…DoesNotGoOnInIts…Successor` in `internal/node`, `internal/cli` and `test/s3`; `python/tests/test_successors.py`.
+
+**The cost.** While its group and the root are both without a majority, a namespace that never had a snapshot refuses a numbered read that gives no ID. The node cannot tell that from the case above, and the answer wins.
+So that the last replica of a cluster can still be exported, the refusal names the ID, and `--namespace-id` takes it. The API has a new header, and S3's token a new field; old tokens are taken.

@@ -1,0 +1,19 @@
+# Bug 21. A removed snapshot still reads
+
+**How it showed.** A follower was cut off from its two fellows. They removed a snapshot, and the follower's gateway went on listing it.
+
+**The cause.** Any replica answered for a snapshot, however far behind it was, and whether or not its group had a majority.
+
+**The fix** (`gateway/fixed.go`, `meta/outage.go`). A read at a snapshot or a version asks the leader, like any other, and waits out an election. If that fails, the gateway asks every replica once more, and has six other
+nodes do the same, since it may be the only one that is cut off. If any of them finds a leader the read is `unavailable`, and the client goes to another gateway. Only if none does is one replica's word taken.
+For the next 30 s reads skip the wait for an election, but each still looks for a leader first.
+
+**What cannot be fixed.** Take a gateway and a replica that reach nobody else. In one history the other two replicas are dead, and the snapshot must be served. In another they are alive, and have acknowledged its removal.
+The pair receives the same messages in both, none, and so gives the same answer in both. Either snapshots do not read without a majority, or a removal is not acknowledged until every replica has heard of it, so that one dead
+node stops it, or a removed snapshot reads there. Leases only choose the first after a delay. Citations exist to outlast outages, so the third stays. What is served is always what the snapshot held, since its name is never given again.
+The same goes for a deleted namespace's versions where bug 20's rule allows them, and for a cut that happens to part all seven nodes that look from the leader.
+
+**The tests.** `TestARemovedSnapshotIsGoneAtAFollowerThatIsCutOffFromItsFellows`. `TestASnapshotReadsAtAReplicaThatReachesNobody` marks what remains as an expected failure.
+
+**The cost.** These reads now go to the leader, take a ReadIndex round, and wake an idle group; followers no longer share them. They wait for an election, and are refused while a leader exists but is too slow or out of this gateway's reach.
+In an outage a gateway's first read waits 4 to 6 s, and each costs about 30 small messages. In that state a query gets 4 s, not 10. Nodes have one new kind of call.
