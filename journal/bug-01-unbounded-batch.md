@@ -11,7 +11,7 @@ One entry had no useful bound either: work counts a write as 1 whatever its size
 - A batch ends once its writes take 8 MiB (`consensus/apply.go`). Each batch passes the cache's wait for room, so the cache's bound now holds too.
   Nothing marks a replica that has stopped, so one that was killed in this way comes back at its next start.
 - A plan counts the bytes that it will write, and is full at 32 MiB (`namespace/plan.go`). The commit is then spilled (bug 31). That includes the rows that a change only moves:
-  the file that dies, a large commit's intent that has to be folded first, and a spill's own intent under a deletion. Each of those wrote 94 MiB in a small test, and has no bound below 3.8 GB.
+  the file that dies, a large commit's intent that has to be folded first, and a spill's own intent under a deletion. Each of those wrote 54 MiB in a small test, and has no bound below 3.8 GB.
 - An entry of many commits already stopped by the rows that it had read, so it writes at most 8 MiB and one commit.
 
 **The tests.** `TestSmallEntriesThatWriteMuchAreAppliedInBatchesOfBoundedSize` (a restart onto such a log; one batch wrote 100 MiB), and the three `…WritesLittleInEachEntry` in `namespace/bounds_test.go`.

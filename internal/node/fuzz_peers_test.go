@@ -134,10 +134,11 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindFleet, message: &metapb.Request{}},
 		{path: membership.GreetPath, reach: governs, message: &membershippb.Greeting{ClusterId: s.m.ClusterID(), Caller: &membershippb.Whereabouts{Node: 2}}},
 		{path: membership.JoinPath, reach: governs, message: &membershippb.Application{ClusterId: s.m.ClusterID(), Join: &clusterpb.Join{Node: newcomer}}},
+		{kind: transport.KindMeta + 2, message: &metapb.Request{Group: group}},
 	}...)
 }
 
-const peerRequests = 29
+const peerRequests = 30
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}

@@ -12,8 +12,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// longFiles have rows of about 380 KB each, and together three times what an entry may write.
-const longFiles, longBlocks = 260, MaxFileBlocks / 10
+// longFiles have rows of about 380 KB each, and together nearly twice what an entry may write.
+const longFiles, longBlocks = 150, MaxFileBlocks / 10
 
 func putLong(path string, blocks int) *pb.Change {
 	change := put(path, "x")
