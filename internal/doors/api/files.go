@@ -43,6 +43,7 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return err
 	}
 	defer download.Close()
+	nameFound(r.Context(), w)
 	if match := r.Header.Get("If-Match"); match != "" && !lists(match, download.File.Etag, false) {
 		return errs.New(errs.Conflict, "%q has other contents than it had", path)
 	}

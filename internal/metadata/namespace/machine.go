@@ -20,7 +20,7 @@ import (
 )
 
 // EntryFormat is the newest format of log entry that this code can apply.
-const EntryFormat = 9
+const EntryFormat = 10
 
 // pieceWork is how much, by tables.Reader.Work, one piece of large work may do: about 10 ms of it.
 const pieceWork = 4000
