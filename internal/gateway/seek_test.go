@@ -9,8 +9,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// change makes one commit, or one write to a transaction. Its files are empty.
-func (r *rig) change(transaction string, changes ...*varvepb.Change) (*varvepb.Outcome, error) {
+// commitChanges makes one commit, or one write to a transaction. Its files are empty.
+func (r *rig) commitChanges(transaction string, changes ...*varvepb.Change) (*varvepb.Outcome, error) {
 	p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles, Transaction: transaction}, 0)
 	must(r.t, err)
 	defer p.Close()
@@ -22,7 +22,7 @@ func (r *rig) change(transaction string, changes ...*varvepb.Change) (*varvepb.O
 
 func (r *rig) mustChange(transaction string, changes ...*varvepb.Change) {
 	r.t.Helper()
-	_, err := r.change(transaction, changes...)
+	_, err := r.commitChanges(transaction, changes...)
 	must(r.t, err)
 }
 
@@ -48,10 +48,10 @@ func TestAChangeToAnAbsentFolderIsNotFoundInATransactionHoweverLargeThatIsAtOthe
 
 	r.mustChange(begun.Transaction, putOf("kept"))
 	for _, change := range []*varvepb.Change{
-		copyOfFolder("june/", "v2", "release/"), copyOf("june/", "", "release/"),
+		copyOfFolder("june/", "v2", "release/"), copyOfFolder("june/", "", "release/"),
 		{Path: "june/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}},
 	} {
-		if _, err := r.change(begun.Transaction, change); !errs.Is(err, errs.NotFound) {
+		if _, err := r.commitChanges(begun.Transaction, change); !errs.Is(err, errs.NotFound) {
 			t.Fatalf("%v gave %v, want not_found", change, err)
 		}
 	}
