@@ -2496,9 +2496,11 @@ func (*Query_ListReferences) isQuery_Op() {}
 
 // ListHeld asks for a page of the packs that have a shard on a node. Even a replica in recovery answers it.
 type ListHeld struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	From  []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// Unless it is 0, the answer has instead those that the replica's log names after this index, committed or not.
+	LoggedAfter   uint64 `protobuf:"varint,130,opt,name=logged_after,json=loggedAfter,proto3" json:"logged_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2545,6 +2547,13 @@ func (x *ListHeld) GetFrom() []byte {
 		return x.From
 	}
 	return nil
+}
+
+func (x *ListHeld) GetLoggedAfter() uint64 {
+	if x != nil {
+		return x.LoggedAfter
+	}
+	return 0
 }
 
 type Held struct {
@@ -4932,10 +4941,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploads\x128\n" +
 	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeld\x12J\n" +
 	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferencesB\x04\n" +
-	"\x02op\"2\n" +
+	"\x02op\"V\n" +
 	"\bListHeld\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\"]\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\"\n" +
+	"\flogged_after\x18\x82\x01 \x01(\x04R\vloggedAfter\"]\n" +
 	"\x04Held\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x18\n" +

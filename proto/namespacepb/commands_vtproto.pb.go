@@ -1119,6 +1119,7 @@ func (m *ListHeld) CloneVT() *ListHeld {
 	}
 	r := new(ListHeld)
 	r.Node = m.Node
+	r.LoggedAfter = m.LoggedAfter
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4689,6 +4690,13 @@ func (m *ListHeld) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LoggedAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedAfter))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.From) > 0 {
 		i -= len(m.From)
@@ -8397,6 +8405,9 @@ func (m *ListHeld) SizeVT() (n int) {
 	l = len(m.From)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LoggedAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15017,6 +15028,25 @@ func (m *ListHeld) UnmarshalVT(dAtA []byte) error {
 				m.From = []byte{}
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedAfter", wireType)
+			}
+			m.LoggedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

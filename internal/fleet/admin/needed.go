@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,11 +17,13 @@ import (
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/storepb"
 )
 
 const (
-	// lacksPatience is how long a store may take to look for the shards of a page of packs.
-	lacksPatience = 15 * time.Second
+	// A store is asked to read about readingBytes at a time, of at most readingShards, and has readingPatience for that.
+	readingBytes, readingShards = 64 << 20, 256
+	readingPatience             = 15 * time.Second
 	// A replica that has just started gets applyPatience to apply its log.
 	applyPatience, applyPoll = 5 * time.Second, 100 * time.Millisecond
 )
@@ -49,40 +53,54 @@ func (r removal) objections(ctx context.Context, m *cluster.Map) (why reasons) {
 // there it goes by the replica that has got furthest. One that is behind may name packs that have been collected since.
 func (r removal) needing(ctx context.Context, ns *clusterpb.Namespace) (packs uint64, err error) {
 	if !slices.Contains(r.waiting, ns.Id) {
-		return r.countUnreadable(ctx, ns, func(query *pb.Query) (*pb.Answer, error) {
-			answer, _, err := r.meta.Query(ctx, ns, query)
-			return answer, err
-		})
+		return r.countUnreadable(ctx, ns, 0, &pb.ListHeld{Node: r.node.Id})
 	}
-	replica := r.furthest(ctx, ns)
-	for began := time.Now(); replica == 0; replica = r.furthest(ctx, ns) {
+	applied, err := r.appliedBy(ctx, ns)
+	for began := time.Now(); err != nil; applied, err = r.appliedBy(ctx, ns) {
 		if ctx.Err() != nil || time.Since(began) > applyPatience {
-			return 0, errs.New(errs.Unavailable, "no replica of namespace %s can list its packs", ns.Name)
+			return 0, err
 		}
 		time.Sleep(applyPoll)
 	}
-	return r.countUnreadable(ctx, ns, func(query *pb.Query) (*pb.Answer, error) { return r.meta.QueryReplica(ctx, ns, replica, query) })
+	replicas := slices.Sorted(maps.Keys(applied))
+	furthest := slices.MaxFunc(replicas, func(a, b uint64) int { return cmp.Compare(applied[a], applied[b]) })
+	packs, err = r.countUnreadable(ctx, ns, furthest, &pb.ListHeld{Node: r.node.Id})
+	// The last entries may have been acknowledged, although no replica that is left knows that they are committed.
+	for i := 0; i < len(replicas) && packs == 0 && err == nil; i++ {
+		packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: r.node.Id, LoggedAfter: applied[furthest]})
+	}
+	return packs, err
 }
 
-// furthest returns 0 if no replica answers.
-func (r removal) furthest(ctx context.Context, ns *clusterpb.Namespace) (furthest uint64) {
-	var applied uint64
+// appliedBy returns how far the replicas that have rows have got. It fails while one is busy, since that may be the furthest.
+func (r removal) appliedBy(ctx context.Context, ns *clusterpb.Namespace) (map[uint64]uint64, error) {
+	applied := map[uint64]uint64{}
 	for _, replica := range ns.Replicas {
 		if !r.answered[peerOf(replica).Node] {
 			continue
 		}
 		answer, err := r.meta.QueryReplica(ctx, ns, replica, &pb.Query{Op: &pb.Query_ListHeld{ListHeld: &pb.ListHeld{}}})
-		if err == nil && answer.Held.Applied > applied {
-			furthest, applied = replica, answer.Held.Applied
+		if err == nil {
+			applied[replica] = answer.Held.Applied
+		} else if errs.Is(err, errs.Overloaded) {
+			return nil, err
 		}
 	}
-	return furthest
+	if len(applied) == 0 {
+		return nil, errs.New(errs.Unavailable, "no replica of namespace %s can list its packs", ns.Name)
+	}
+	return applied, nil
 }
 
-// countUnreadable stops at the first page that has any.
-func (r removal) countUnreadable(ctx context.Context, ns *clusterpb.Namespace, ask func(*pb.Query) (*pb.Answer, error)) (packs uint64, err error) {
-	for list := (&pb.ListHeld{Node: r.node.Id}); ; {
-		answer, err := ask(&pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}})
+// countUnreadable stops at the first page that has any. Without a replica it asks the leader.
+func (r removal) countUnreadable(ctx context.Context, ns *clusterpb.Namespace, replica uint64, list *pb.ListHeld) (packs uint64, err error) {
+	for query := (&pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}}); ; {
+		var answer *pb.Answer
+		if replica == 0 {
+			answer, _, err = r.meta.Query(ctx, ns, query)
+		} else {
+			answer, err = r.meta.QueryReplica(ctx, ns, replica, query)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -102,32 +120,46 @@ func (r removal) countUnreadable(ctx context.Context, ns *clusterpb.Namespace, a
 	}
 }
 
-// present returns the shards that other stores find on their disks now. Silence is not presence.
+// reading is as many shards as one store is asked to read at a time.
+type reading struct {
+	names []byte
+	spans []*storepb.Span
+	bytes int
+}
+
+// present returns the shards that other stores read now, to their ends, and find sound. Silence is not presence.
 func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pack) map[block.ShardName]bool {
-	asked := map[transport.Peer][]byte{}
+	asked := map[transport.Peer][]*reading{}
 	for _, pack := range packs {
 		for _, shard := range pack.Shards {
-			if shard.Node != r.node.Id && !shard.Faulty && r.answered[shard.Node] {
-				peer := transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}
-				asked[peer] = block.NameOf(group, pack, shard).Append(asked[peer])
+			peer := transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}
+			if shard.Node == r.node.Id || shard.Faulty || !r.answered[shard.Node] || r.maps.Map().Current(peer) == nil {
+				continue
 			}
+			if n := len(asked[peer]); n == 0 || asked[peer][n-1].bytes >= readingBytes || len(asked[peer][n-1].spans) == readingShards {
+				asked[peer] = append(asked[peer], &reading{})
+			}
+			last, size := asked[peer][len(asked[peer])-1], block.ShardBytes(pack.Scheme, int(pack.Size))
+			last.names, last.spans = block.NameOf(group, pack, shard).Append(last.names), append(last.spans, &storepb.Span{Length: uint32(size)})
+			last.bytes += size
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, lacksPatience)
-	defer cancel()
 	present := map[block.ShardName]bool{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for peer, names := range asked {
-		if r.maps.Map().Current(peer) == nil {
-			continue
-		}
+	for peer, readings := range asked {
 		calls.Go(func() {
-			lacking, err := store.NewClient(r.net).Lacks(ctx, peer, names)
-			mu.Lock()
-			defer mu.Unlock()
-			markAll(present, names, err == nil)
-			markAll(present, lacking, false)
+			for _, asked := range readings {
+				ctx, cancel := context.WithTimeout(ctx, readingPatience)
+				unsound, err := store.NewClient(r.net).Unsound(ctx, peer, asked.names, asked.spans)
+				if cancel(); err != nil {
+					return
+				}
+				mu.Lock()
+				markAll(present, asked.names, true)
+				markAll(present, unsound, false)
+				mu.Unlock()
+			}
 		})
 	}
 	calls.Wait()

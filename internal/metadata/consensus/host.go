@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
@@ -211,9 +212,31 @@ func (h *Host) ViewEvenInRecovery(group uint64) (*tables.Reader, error) {
 		return nil, err
 	}
 	if r.barred.Load() && r.applied.Load() < h.log.State(group).GetCommit() {
-		return nil, errs.New(errs.Unavailable, "this replica of group %x is still applying its log", group)
+		return nil, errs.New(errs.Overloaded, "this replica of group %x is still applying its log", group)
 	}
 	return h.view(r)
+}
+
+// CommandsAfter returns those that follow an index in the log, though they may never commit. They too are only a reason to refuse.
+func (h *Host) CommandsAfter(group, index uint64) (commands [][]byte, err error) {
+	r, err := h.running(group)
+	if err != nil {
+		return nil, err
+	}
+	last, _ := r.entries.LastIndex()
+	if last <= index {
+		return nil, nil
+	}
+	entries, err := r.entries.Entries(index+1, last+1, uint64(h.config.MaxLogBytes))
+	if err != nil || uint64(len(entries)) < last-index {
+		return nil, errs.New(errs.Overloaded, "this replica of group %x cannot read all that follows entry %d of its log", group, index)
+	}
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+			commands = append(commands, e.GetData())
+		}
+	}
+	return commands, nil
 }
 
 func (h *Host) view(r *replica) (*tables.Reader, error) {

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -131,10 +132,18 @@ func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
 		view = s.host.ViewEvenInRecovery // A group that waits for a node has no other word on what that node holds.
 	}
 	rows, err := view(group)
+	if query.GetListHeld() != nil && errs.Is(err, errs.Overloaded) {
+		return &pb.Answer{Error: errs.From(err, errs.Overloaded)}, nil // A refusal would look like a replica that has nothing.
+	}
 	if err != nil {
 		return nil, err
 	}
 	defer rows.Close()
+	if list := query.GetListHeld(); list.GetLoggedAfter() != 0 {
+		entries, err := s.host.CommandsAfter(group, list.LoggedAfter)
+		held := namespace.HeldInLog(rows, entries, list.Node)
+		return &pb.Answer{Held: held}, cmp.Or(err, rows.Err())
+	}
 	// An idle log's time stands still, while request IDs are born and leases age by this one.
 	loggedMs := uint64(0)
 	if r := s.replica(group); r != nil {

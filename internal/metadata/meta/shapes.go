@@ -60,7 +60,7 @@ func fitsQuery(answer *pb.Answer, query *pb.Query) bool {
 	case *pb.Query_Census:
 		return answer.Counted != nil && !slices.ContainsFunc(answer.Counted.Schemes, func(s *block.Scheme) bool { return !block.ValidScheme(s) })
 	case *pb.Query_ListHeld:
-		return answer.Held != nil
+		return answer.Held != nil && !slices.ContainsFunc(answer.Held.Packs, malformedPack)
 	case *pb.Query_Inspect:
 		return answer.Inspection != nil && !slices.ContainsFunc(answer.Inspection.Needs, malformedNeed)
 	case *pb.Query_Survey:

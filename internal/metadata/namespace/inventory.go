@@ -69,10 +69,42 @@ func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	page := &pb.Held{}
 	held := func(shard *blockpb.Shard) bool { return shard.Node == q.GetNode() }
 	next := pageByLayouts(rows, q.GetFrom(), held, func(pack *blockpb.Pack) {
-		page.Packs = append(page.Packs, &blockpb.Pack{Id: pack.GetId(), Scheme: pack.GetScheme(), Shards: pack.GetShards()})
+		page.Packs = append(page.Packs, withoutBlocks(pack))
 	})
 	page.Next = bytes.TrimPrefix(next, []byte{byLayouts})
 	return page
+}
+
+func withoutBlocks(pack *blockpb.Pack) *blockpb.Pack {
+	return &blockpb.Pack{Id: pack.GetId(), Scheme: pack.GetScheme(), Size: pack.GetSize(), Shards: pack.GetShards()}
+}
+
+// HeldInLog lists the packs that would have a shard on a node if entries were applied, and the gate refused nothing of them.
+func HeldInLog(rows *tables.Reader, entries [][]byte, node uint32) *pb.Held {
+	var packs []*blockpb.Pack
+	for _, entry := range entries {
+		command := &Decode(entry).command
+		for _, pack := range slices.Concat(command.GetCommit().GetPacks(), command.GetBatch().GetPacks(), command.GetSwap().GetPacks()) {
+			packs = append(packs, withoutBlocks(pack))
+		}
+		for _, replacement := range command.GetRepair().GetReplacements() {
+			if !wellFormedReplacement(replacement) {
+				continue
+			}
+			i := slices.IndexFunc(packs, func(pack *blockpb.Pack) bool { return samePack(pack.Id, replacement.Pack) })
+			if row := (&pb.Pack{}); i < 0 && rows.Get(packKey(replacement.Pack), row) {
+				i, packs = len(packs), append(packs, withoutBlocks(row.Pack))
+			}
+			for n := 0; i >= 0 && n < len(replacement.Old); n++ {
+				if place := placeOf(packs[i], block.NameOf(0, packs[i], replacement.Old[n])); place >= 0 {
+					packs[i].Shards[place] = replacement.New[n]
+				}
+			}
+		}
+	}
+	return &pb.Held{Packs: slices.DeleteFunc(packs, func(pack *blockpb.Pack) bool {
+		return !slices.ContainsFunc(pack.Shards, func(shard *blockpb.Shard) bool { return shard.GetNode() == node })
+	})}
 }
 
 func cheaperWay(rows *tables.Reader, asked func(*blockpb.Shard) bool) byte {
