@@ -265,6 +265,10 @@ func (p *Publish) commitInBatch(r *request, options *varvepb.CommitOptions) (*pb
 	}
 	p.g.batches.commit(m)
 	r.doubt = m.doubt || meta.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
+	// A leader that is short of room refuses a whole batch for one commit that adds a file, and would take a deletion by itself.
+	if errs.Is(m.err, errs.Full) && !slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.GetDelete() == nil }) {
+		return nil, nil
+	}
 	if m.err != nil || m.result.GetError() == nil || m.result.Error.Settled || m.result.Error.StaleRequest {
 		return m.result, m.err
 	}

@@ -1,0 +1,101 @@
+package node_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+)
+
+func (s *site) change(c *client.Client, changes ...client.Change) error {
+	_, err := c.Publish(s.t.Context(), "tiles", changes, client.PublishOptions{})
+	return err
+}
+
+func (s *site) awaitFull(c *client.Client) {
+	s.await("an empty file is refused", func() bool { return client.Code(s.change(c, client.Put("new", client.Bytes(nil)))) == client.Full })
+}
+
+func TestAFullClusterDeletesWhileOthersKeepTryingToAdd(t *testing.T) {
+	s := newSite(t)
+	c, availableBytes := s.foundOnGauge()
+	const files = 40
+	var puts []client.Change
+	for i := range files {
+		puts = append(puts, client.Put(fmt.Sprint(i), client.Bytes(nil)))
+	}
+	must(t, s.change(c, puts...))
+	availableBytes.Store(600 << 20)
+	s.awaitFull(c)
+	var stopped atomic.Bool
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stopped.Store(true)
+	for range 8 {
+		writers.Go(func() {
+			for !stopped.Load() {
+				_ = s.change(c, client.Put("new", client.Bytes(nil)))
+			}
+		})
+	}
+	for i := range files {
+		must(t, s.change(c, client.Delete(fmt.Sprint(i))))
+	}
+}
+
+func TestWorkThatWasAdmittedLeavesRoomForDeleting(t *testing.T) {
+	s, ctx := newSite(t), t.Context()
+	c, availableBytes := s.foundOnGauge()
+	must(t, s.change(c, client.Put("old/0", client.Bytes(nil))))
+	txn, err := c.Begin(ctx, "tiles", client.BeginOptions{})
+	must(t, err)
+	_, err = txn.Publish(ctx, []client.Change{client.Copy("old/", "copy/").Recursive()}, client.PublishOptions{})
+	must(t, err)
+	availableBytes.Store(1 << 20)
+	s.awaitFull(c)
+	if _, err = txn.Commit(ctx, client.PublishOptions{}); client.Code(err) != client.Full {
+		must(t, err)
+	}
+	knownbug.Expect(t, "53", err == nil, "a copy that was admitted, whatever its size, goes on adding rows in the room that is kept for deleting")
+}
+
+func TestCommitsLeaveFollowersRoomForDeleting(t *testing.T) {
+	s := newSite(t)
+	gauges := map[*process]*atomic.Uint64{}
+	var nodes []*process
+	for i, zone := range "abc" {
+		config, gauge := blank(fmt.Sprint("n", i+1), string(zone), "n1:1"), new(atomic.Uint64)
+		gauge.Store(3 << 30)
+		config.FS = gaugedFS{config.FS, gauge}
+		nodes = append(nodes, s.start(config))
+		gauges[nodes[i]] = gauge
+	}
+	c := s.client(nodes[0])
+	var err error
+	s.id, err = c.Init(t.Context(), client.InitOptions{})
+	must(t, err)
+	s.awaitSettled(nodes)
+	s.publishCopies(c, 1)
+	// A refusal may be that of a new leader, so there are several tries.
+	taken := false
+	for try := 0; try < 10 && !taken; try++ {
+		leader := s.leaderOfTiles(c, nodes)
+		for p, gauge := range gauges {
+			if gauge.Store(1 << 20); p == leader {
+				gauge.Store(3 << 30)
+			}
+		}
+		for range 10 {
+			time.Sleep(100 * time.Millisecond) // It is longer than a measure lasts.
+			if err = s.change(c, client.Put("new", client.Bytes(nil))); client.Code(err) != client.Full {
+				must(t, err)
+			}
+		}
+		taken = err == nil
+	}
+	knownbug.Expect(t, "53", taken, "commits that add files are taken although both followers have only the room that is kept for deleting")
+}
