@@ -27,8 +27,9 @@ const (
 	deferTicks = 4 * electionTicks
 	// maxUnappliedToLead entries are a fraction of a second of a hot namespace.
 	maxUnappliedToLead = 256
-	// maxDoublings of the election time-out make it 80 to 160 ticks.
-	maxDoublings = 3
+	// maxDoublings of the election time-out make it 1,280 to 2,560 ticks. It must come to outlast the sync of a vote, and
+	// a disk counts as hung only after a minute.
+	maxDoublings = 7
 )
 
 type health struct {
