@@ -21,9 +21,8 @@ import (
 )
 
 const (
-	// A store is asked to read about readingBytes at a time, of at most readingShards, and has readingPatience for that.
-	readingBytes, readingShards = 64 << 20, 256
-	readingPatience             = 15 * time.Second
+	// A store is asked to read about readingBytes at a time, and has readingPatience for that.
+	readingBytes, readingPatience = 64 << 20, 15 * time.Second
 	// A replica that has just started gets applyPatience to apply its log.
 	applyPatience, applyPoll = 5 * time.Second, 100 * time.Millisecond
 )
@@ -136,7 +135,7 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 			if shard.Node == r.node.Id || shard.Faulty || !r.answered[shard.Node] || r.maps.Map().Current(peer) == nil {
 				continue
 			}
-			if n := len(asked[peer]); n == 0 || asked[peer][n-1].bytes >= readingBytes || len(asked[peer][n-1].spans) == readingShards {
+			if n := len(asked[peer]); n == 0 || asked[peer][n-1].bytes >= readingBytes || len(asked[peer][n-1].spans) == store.PromptShards {
 				asked[peer] = append(asked[peer], &reading{})
 			}
 			last, size := asked[peer][len(asked[peer])-1], block.ShardBytes(pack.Scheme, int(pack.Size))

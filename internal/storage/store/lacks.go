@@ -17,6 +17,8 @@ const (
 	kindLacks = transport.KindStore + 8
 	// MaxAsked bounds the names of one call of Lacks.
 	MaxAsked = 4096
+	// PromptShards are as many as a store can look at in a second or two, though it must seek for each.
+	PromptShards = 64
 )
 
 // lacks reports whether a shard is gone from the disk. One in the trash still reads, and so is not lacking.

@@ -51,7 +51,9 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigOn(t, vfs.Default) }
+
+func newRigOn(t *testing.T, disk vfs.FS) *rig {
 	t.Parallel()
 	maps, log := cluster.NewCache(), slog.New(slog.DiscardHandler)
 	settings, err := namespace.FirstSettings(&varvepb.Settings{
@@ -67,7 +69,7 @@ func newRig(t *testing.T) *rig {
 		})
 		var role io.Closer
 		if net := r.mesh.Net(id); id <= stores {
-			r.stores[id], err = store.Open(store.Config{FS: vfs.Default, Dir: t.TempDir(), Log: log})
+			r.stores[id], err = store.Open(store.Config{FS: disk, Dir: t.TempDir(), Log: log})
 			must(t, err)
 			r.stores[id].Serve(net)
 			role = r.stores[id]

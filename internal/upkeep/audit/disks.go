@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	shardsPerPage = 1000
+	shardsPerPage = store.PromptShards
 	maxSuspects   = 4096
 	// A store is asked for a page so often, this far apart, before it counts as silent.
 	listAttempts = 3

@@ -70,21 +70,15 @@ func (r *check) advance(ctx context.Context, c Config, group uint64) (over bool,
 
 // askStores returns the names that stores say they lack, and which stores said. Silence is never absence.
 func askStores(ctx context.Context, net *transport.Net, inventories []*pb.Inventory) (lacking []byte, answered map[uint32]bool) {
-	ctx, cancel := context.WithTimeout(ctx, answerPatience)
-	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	answered = map[uint32]bool{}
 	for _, inventory := range inventories {
 		asking.Go(func() {
-			var names []byte
-			var err error
-			if len(inventory.Names) > 0 {
-				if net.Suspect(inventory.Node) {
-					return
-				}
-				names, err = store.NewClient(net).Lacks(ctx, transport.Peer{Node: inventory.Node, Incarnation: inventory.Incarnation}, inventory.Names)
+			if len(inventory.Names) > 0 && net.Suspect(inventory.Node) {
+				return
 			}
+			names, err := askStore(ctx, net, inventory)
 			mu.Lock()
 			defer mu.Unlock()
 			lacking, answered[inventory.Node] = append(lacking, names...), err == nil
@@ -92,6 +86,19 @@ func askStores(ctx context.Context, net *transport.Net, inventories []*pb.Invent
 	}
 	asking.Wait()
 	return lacking, answered
+}
+
+// askStore asks about a few names at a time. A slow disk could not look at a whole page in the time that a silent one is given.
+func askStore(ctx context.Context, net *transport.Net, inventory *pb.Inventory) (lacking []byte, err error) {
+	for names := range slices.Chunk(inventory.Names, store.PromptShards*block.ShardNameBytes) {
+		ctx, cancel := context.WithTimeout(ctx, answerPatience)
+		some, err := store.NewClient(net).Lacks(ctx, transport.Peer{Node: inventory.Node, Incarnation: inventory.Incarnation}, names)
+		if cancel(); err != nil {
+			return lacking, err
+		}
+		lacking = append(lacking, some...)
+	}
+	return lacking, nil
 }
 
 // inTurns gives each of some namespaces a turn, again and again, in a share of the time.
