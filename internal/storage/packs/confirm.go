@@ -134,7 +134,7 @@ func (p *Packs) newInquiry(namespace uint64, packs []*blockpb.Pack, spans []*sto
 // questionFor returns a store's question that has room for one more shard.
 func (in *inquiry) questionFor(to transport.Peer) *question {
 	all := in.questions[to]
-	if n := len(all); n == 0 || len(all[n-1].shards) == store.MaxAsked || all[n-1].bytes >= maxVerifiedBytes {
+	if n := len(all); n == 0 || len(all[n-1].shards) == store.PromptShards || all[n-1].bytes >= maxVerifiedBytes {
 		all = append(all, &question{})
 		in.questions[to], in.count = all, in.count+1
 	}
@@ -143,8 +143,10 @@ func (in *inquiry) questionFor(to transport.Peer) *question {
 
 // run asks all stores at once. It ends when all have answered or the time is up, or soon after every pack stands well enough.
 func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(*Standing) bool) []Standing {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timeUp := time.AfterFunc(patience, cancel)
+	defer timeUp.Stop()
 	answered, awaited := make(chan *question, in.count), 0
 	for to, questions := range in.questions {
 		for _, q := range questions {
@@ -165,6 +167,10 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 		case q := <-answered:
 			if in.note(q); q.awaited {
 				awaited--
+			}
+			// A store looks at each shard on its disk, so patience that does not reckon with bytes is for one question.
+			if q.err == nil && q.spans == nil {
+				timeUp.Reset(patience)
 			}
 		case <-stragglers:
 			return in.standings

@@ -1,0 +1,31 @@
+package packs
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+)
+
+func TestStoresThatMustSeekForEachShardConfirmManyPacks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	var written []*blockpb.Pack
+	for range 400 {
+		written = append(written, r.write(&block.Scheme{Data: 1, Parity: 2}, 100).Pack)
+	}
+	r.hook.Store(new(func(_ uint32, op errorfs.Op) {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") {
+			time.Sleep(8 * time.Millisecond)
+		}
+	}))
+	defer r.hook.Store(nil)
+	if slices.ContainsFunc(r.ConfirmReceipts(t.Context(), namespace, written), func(s Standing) bool { return !s.Whole() }) {
+		t.Fatal("a pack whose shards are all there is not confirmed")
+	}
+}
