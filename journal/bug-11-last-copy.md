@@ -8,8 +8,15 @@
 
 `ok-to-stop` can be undone and is asked often, so it still goes by rows. A store now says in the roll call whether it has a start, a loss or a fault that is not reported yet, which counts as an unchecked crash. The map is read again after the roll call.
 
-What remains: a loss after the stores have answered; rot beyond a shard's first piece; and, in a group that waits, commits that no surviving replica knows to be committed.
+That first fix still gave up a last copy in two ways.
 
-**Tests.** `TestANodeWithTheLastCopyIsNotRemovedOnTheStrengthOfStoresThatAreUnchecked`, `TestANodeWithTheLastCopyIsNotRemovedBecauseItsGroupsWaitForIt`, `TestOkToStopDoesNotCountOnStoresThatHaveYetToReportTheirStart`.
+- After a loss of power no replica knows that the last entry was committed, so its pack is in no rows. Each replica that is left now also lists the packs that its log names after the furthest rows.
+  A replica that is still applying its log is waited for, since it may be the furthest.
+- Rot beyond a shard's first piece passed for a copy. The stores now read each shard to its end.
 
-**Cost.** A removal before repair has finished reads the start of every other shard of the node's packs, and is refused if that takes over a minute. Protocol: the query `ListHeld` and the field `store_in_doubt`. A leader of an older build does not know the query, so the removal is refused until it is upgraded.
+What remains is a loss after the stores have answered, which no check can exclude.
+
+**Tests.** `TestANodeWithTheLastCopyIsNotRemovedOnTheStrengthOfStoresThatAreUnchecked`, `TestANodeWithTheLastCopyIsNotRemovedBecauseItsGroupsWaitForIt`, `TestOkToStopDoesNotCountOnStoresThatHaveYetToReportTheirStart`,
+`TestANodeWithTheLastCopyOfTheLastCommitIsNotRemoved`, `TestANodeWithTheLastSoundCopyIsNotRemoved`. The wait for a replica that is applying, and a repair among the last entries, have none.
+
+**Cost.** A removal before repair has finished reads all of every other shard of the node's packs, and is refused if that takes over a minute. Where a large namespace waits for the node, and so cannot repair, that leaves `--force`. A pack of a last entry that never committed can cause a refusal too. Protocol: the query `ListHeld`, with `logged_after`, and the field `store_in_doubt`. A leader of an older build does not know the query, so the removal is refused until it is upgraded.

@@ -11,7 +11,7 @@
 - A rewrite gets past a header that it cannot read.
 - The tables' scrub takes a file that twice gives EIO for damaged, and the Raft log's retires the segment.
 
-A start that meets EIO in the Raft log or the tables still fails, and the node's groups replace it. Setting them aside there asks no one's leave, and the error may pass.
+A start that meets EIO in the Raft log or the tables still fails, and the node's groups replace it. Setting them aside there asks no one's leave, and the error may pass. This part is open: `TestAHostStartsOverABadSector` is expected to fail.
 
 **Tests.** `bad_sector_test.go` in `store`, `tables` and `raftlog`; `TestAStoreThatCannotReadItsIndexRebuildsIt`.
 

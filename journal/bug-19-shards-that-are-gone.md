@@ -8,6 +8,10 @@
 
 Rot beyond the first 16 KiB is still found only by a read or the scrub, and `status` knows only what has been found.
 
-**Tests.** `TestAStoreDoesNotSayThatItHasAShardWhichIsGoneEmptyOrZeros`, `TestAStoreThatCannotLookAtAShardSaysNothingOfIt`.
+**What the fix broke.** Callers still gave a store 3 to 8 s for up to a thousand shards, as when it answered from memory. With 20 ms for a read, a crashed store was never checked, so what it had lost was never repaired;
+an audit called every shard missing; and a commit's packs were not confirmed. Each now asks about 64 shards at a time (`store.PromptShards`), and its patience is for one question.
 
-**Cost.** An open and a read of up to 32 KiB for each shard of an inventory check or an audit: a seek, where the disk spins.
+**Tests.** `TestAStoreDoesNotSayThatItHasAShardWhichIsGoneEmptyOrZeros`, `TestAStoreThatCannotLookAtAShardSaysNothingOfIt`; `slow_disk_test.go` in `repair`, `audit` and `packs`.
+`TestShardsThatComeMoveAndGoAreNoFaultsAndThoseThatStayAreAlwaysSeen` guards against false faults.
+
+**Cost.** An open and a read of up to 32 KiB for each shard of an inventory check or an audit: a seek, where the disk spins. They take up to 16 times as many calls.
