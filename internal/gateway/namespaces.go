@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -36,7 +37,7 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	stores := 0
-	for _, count := range g.maps.Map().StoresByZone() {
+	for _, count := range cluster.MachinesByZone(g.maps.Map().Nodes(), hasStore) {
 		stores += count
 	}
 	asked := r.Settings
@@ -61,6 +62,9 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	}
 	return created, nil
 }
+
+// hasStore counts one that has failed too. An outage does not make the cluster smaller, or a request invalid that was good before it.
+func hasStore(node *clusterpb.Node) bool { return node.Store && !node.Draining && !node.Removed }
 
 // GetNamespace describes a namespace, freshly.
 func (g *Gateway) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceRequest) (*varvepb.Namespace, error) {
