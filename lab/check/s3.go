@@ -118,10 +118,6 @@ func (d s3Door) list(ctx context.Context, root client.Address, pageSize int, cal
 	query := url.Values{"list-type": {"2"}, "prefix": {root.Path}, "max-keys": {strconv.Itoa(cmp.Or(pageSize, 1000))}}
 	for {
 		page, err := d.request(ctx, http.MethodGet, bucketOf(root.Namespace, root.Ref)+"?"+query.Encode(), nil)
-		if err == nil && root.Ref == "" && call.Version != 0 && page.at() > call.Version {
-			// It goes on at the newest version if its own has expired, and is judged as a native listing that ended there.
-			err = &client.Error{Code: client.NotFound, Message: "the listing moved on to a newer version"}
-		}
 		if err == nil {
 			err = call.addPage(page.at())
 		}
@@ -194,7 +190,7 @@ func (d s3Door) request(ctx context.Context, method, target string, body []byte,
 // failure gives an error the native code that docs/s3.md says it stands for.
 func (r s3Reply) failure() error {
 	code := map[string]string{
-		"NoSuchKey": client.NotFound, "NoSuchBucket": client.NotFound, "PreconditionFailed": client.Conflict,
+		"NoSuchKey": client.NotFound, "NoSuchBucket": client.NotFound, "ListingExpired": client.NotFound, "PreconditionFailed": client.Conflict,
 		"ServiceUnavailable": client.Unavailable, "NoSuchUpload": client.Unavailable, "SlowDown": client.Overloaded,
 		"InsufficientStorage": client.Full, "InternalError": client.Unknown, "ObjectDamaged": client.Damaged,
 	}[r.Code]

@@ -1366,7 +1366,9 @@ type Change struct {
 	Object *Object `protobuf:"bytes,13,opt,name=object,proto3" json:"object,omitempty"`
 	Reuse  Reuse   `protobuf:"varint,14,opt,name=reuse,proto3,enum=varve.namespace.Reuse" json:"reuse,omitempty"`
 	// A condition in a transaction, whose own writes have no version: the path has a file with this etag.
-	IfEtag        string `protobuf:"bytes,15,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
+	IfEtag string `protobuf:"bytes,15,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
+	// The put is made of the parts of its object's upload. It is applied only if that is still open, and ends it.
+	Completes     bool `protobuf:"varint,110,opt,name=completes,proto3" json:"completes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1443,13 @@ func (x *Change) GetIfEtag() string {
 		return x.IfEtag
 	}
 	return ""
+}
+
+func (x *Change) GetCompletes() bool {
+	if x != nil {
+		return x.Completes
+	}
+	return false
 }
 
 type Settle struct {
@@ -4359,14 +4368,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Raised\x12!\n" +
 	"\fraised_index\x18\x01 \x01(\x04R\vraisedIndex\"=\n" +
 	"\aChecked\x122\n" +
-	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xe6\x01\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\x84\x02\n" +
 	"\x06Change\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12*\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12/\n" +
 	"\x06object\x18\r \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12,\n" +
 	"\x05reuse\x18\x0e \x01(\x0e2\x16.varve.namespace.ReuseR\x05reuse\x12\x17\n" +
-	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\"\b\n" +
+	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\x12\x1c\n" +
+	"\tcompletes\x18n \x01(\bR\tcompletes\"\b\n" +
 	"\x06Settle\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

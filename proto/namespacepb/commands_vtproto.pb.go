@@ -646,6 +646,7 @@ func (m *Change) CloneVT() *Change {
 	r.Object = m.Object.CloneVT()
 	r.Reuse = m.Reuse
 	r.IfEtag = m.IfEtag
+	r.Completes = m.Completes
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
 			r.Change = vtpb.CloneVT()
@@ -3293,6 +3294,18 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Completes {
+		i--
+		if m.Completes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.IfEtag) > 0 {
 		i -= len(m.IfEtag)
@@ -7141,6 +7154,9 @@ func (m *Change) SizeVT() (n int) {
 	l = len(m.IfEtag)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Completes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11620,6 +11636,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IfEtag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Completes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Completes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -360,6 +360,70 @@ func (x *Upload) GetComposite() bool {
 	return false
 }
 
+// Completion is what became of an upload, for a client that has missed the reply.
+type Completion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its path and transaction.
+	Upload *Upload `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	// Only its ETag and checksum.
+	Object *Object `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	// It is 0 in a transaction.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Completion) Reset() {
+	*x = Completion{}
+	mi := &file_namespacepb_objects_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Completion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Completion) ProtoMessage() {}
+
+func (x *Completion) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_objects_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Completion.ProtoReflect.Descriptor instead.
+func (*Completion) Descriptor() ([]byte, []int) {
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Completion) GetUpload() *Upload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *Completion) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *Completion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type ListObjects struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -378,7 +442,7 @@ type ListObjects struct {
 
 func (x *ListObjects) Reset() {
 	*x = ListObjects{}
-	mi := &file_namespacepb_objects_proto_msgTypes[3]
+	mi := &file_namespacepb_objects_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +454,7 @@ func (x *ListObjects) String() string {
 func (*ListObjects) ProtoMessage() {}
 
 func (x *ListObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[3]
+	mi := &file_namespacepb_objects_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +467,7 @@ func (x *ListObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjects.ProtoReflect.Descriptor instead.
 func (*ListObjects) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{3}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListObjects) GetPrefix() string {
@@ -461,7 +525,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_namespacepb_objects_proto_msgTypes[4]
+	mi := &file_namespacepb_objects_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +537,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[4]
+	mi := &file_namespacepb_objects_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +550,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListParts) GetAfter() string {
@@ -524,7 +588,7 @@ type ListUploads struct {
 
 func (x *ListUploads) Reset() {
 	*x = ListUploads{}
-	mi := &file_namespacepb_objects_proto_msgTypes[5]
+	mi := &file_namespacepb_objects_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +600,7 @@ func (x *ListUploads) String() string {
 func (*ListUploads) ProtoMessage() {}
 
 func (x *ListUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[5]
+	mi := &file_namespacepb_objects_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +613,7 @@ func (x *ListUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploads.ProtoReflect.Descriptor instead.
 func (*ListUploads) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListUploads) GetPrefix() string {
@@ -590,14 +654,16 @@ type Listing struct {
 	AfterVersion uint64 `protobuf:"varint,4,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	At           uint64 `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	// The upload whose parts these are.
-	Upload        *Upload `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
+	Upload *Upload `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
+	// In place of the parts, once they have become an object.
+	Completed     *Completion `protobuf:"bytes,110,opt,name=completed,proto3" json:"completed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_namespacepb_objects_proto_msgTypes[6]
+	mi := &file_namespacepb_objects_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +675,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[6]
+	mi := &file_namespacepb_objects_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +688,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Listing) GetEntries() []*Listed {
@@ -667,6 +733,13 @@ func (x *Listing) GetUpload() *Upload {
 	return nil
 }
 
+func (x *Listing) GetCompleted() *Completion {
+	if x != nil {
+		return x.Completed
+	}
+	return nil
+}
+
 type Listed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without metadata.
@@ -685,7 +758,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_namespacepb_objects_proto_msgTypes[7]
+	mi := &file_namespacepb_objects_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +770,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[7]
+	mi := &file_namespacepb_objects_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +783,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Listed) GetFile() *varvepb.File {
@@ -776,7 +849,12 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\fcontent_type\x18\x03 \x01(\tR\vcontentType\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x03(\tR\bmetadata\x12/\n" +
 	"\x06object\x18\x05 \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12\x1c\n" +
-	"\tcomposite\x18\x06 \x01(\bR\tcomposite\"\xb0\x01\n" +
+	"\tcomposite\x18\x06 \x01(\bR\tcomposite\"\x88\x01\n" +
+	"\n" +
+	"Completion\x12/\n" +
+	"\x06upload\x18\x01 \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12/\n" +
+	"\x06object\x18\x02 \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb0\x01\n" +
 	"\vListObjects\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x02 \x01(\tR\tdelimiter\x12\x14\n" +
@@ -792,14 +870,15 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1b\n" +
 	"\tafter_ref\x18\x03 \x01(\tR\bafterRef\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xcc\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x87\x02\n" +
 	"\aListing\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.varve.namespace.ListedR\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12#\n" +
 	"\rafter_version\x18\x04 \x01(\x04R\fafterVersion\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x04R\x02at\x12/\n" +
-	"\x06upload\x18\x06 \x01(\v2\x17.varve.namespace.UploadR\x06upload\"\xd8\x01\n" +
+	"\x06upload\x18\x06 \x01(\v2\x17.varve.namespace.UploadR\x06upload\x129\n" +
+	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\"\xd8\x01\n" +
 	"\x06Listed\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
@@ -830,34 +909,38 @@ func file_namespacepb_objects_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_objects_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_namespacepb_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_namespacepb_objects_proto_goTypes = []any{
 	(Reuse)(0),            // 0: varve.namespace.Reuse
 	(Detail)(0),           // 1: varve.namespace.Detail
 	(*Object)(nil),        // 2: varve.namespace.Object
 	(*Part)(nil),          // 3: varve.namespace.Part
 	(*Upload)(nil),        // 4: varve.namespace.Upload
-	(*ListObjects)(nil),   // 5: varve.namespace.ListObjects
-	(*ListParts)(nil),     // 6: varve.namespace.ListParts
-	(*ListUploads)(nil),   // 7: varve.namespace.ListUploads
-	(*Listing)(nil),       // 8: varve.namespace.Listing
-	(*Listed)(nil),        // 9: varve.namespace.Listed
-	(*varvepb.File)(nil),  // 10: varve.v1.File
-	(*blockpb.Block)(nil), // 11: varve.block.Block
+	(*Completion)(nil),    // 5: varve.namespace.Completion
+	(*ListObjects)(nil),   // 6: varve.namespace.ListObjects
+	(*ListParts)(nil),     // 7: varve.namespace.ListParts
+	(*ListUploads)(nil),   // 8: varve.namespace.ListUploads
+	(*Listing)(nil),       // 9: varve.namespace.Listing
+	(*Listed)(nil),        // 10: varve.namespace.Listed
+	(*varvepb.File)(nil),  // 11: varve.v1.File
+	(*blockpb.Block)(nil), // 12: varve.block.Block
 }
 var file_namespacepb_objects_proto_depIdxs = []int32{
 	3,  // 0: varve.namespace.Object.parts:type_name -> varve.namespace.Part
 	2,  // 1: varve.namespace.Upload.object:type_name -> varve.namespace.Object
-	9,  // 2: varve.namespace.Listing.entries:type_name -> varve.namespace.Listed
-	4,  // 3: varve.namespace.Listing.upload:type_name -> varve.namespace.Upload
-	10, // 4: varve.namespace.Listed.file:type_name -> varve.v1.File
-	2,  // 5: varve.namespace.Listed.object:type_name -> varve.namespace.Object
-	11, // 6: varve.namespace.Listed.blocks:type_name -> varve.block.Block
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	4,  // 2: varve.namespace.Completion.upload:type_name -> varve.namespace.Upload
+	2,  // 3: varve.namespace.Completion.object:type_name -> varve.namespace.Object
+	10, // 4: varve.namespace.Listing.entries:type_name -> varve.namespace.Listed
+	4,  // 5: varve.namespace.Listing.upload:type_name -> varve.namespace.Upload
+	5,  // 6: varve.namespace.Listing.completed:type_name -> varve.namespace.Completion
+	11, // 7: varve.namespace.Listed.file:type_name -> varve.v1.File
+	2,  // 8: varve.namespace.Listed.object:type_name -> varve.namespace.Object
+	12, // 9: varve.namespace.Listed.blocks:type_name -> varve.block.Block
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_objects_proto_init() }
@@ -871,7 +954,7 @@ func file_namespacepb_objects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_objects_proto_rawDesc), len(file_namespacepb_objects_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

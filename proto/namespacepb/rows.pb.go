@@ -1712,8 +1712,10 @@ type Transaction struct {
 	// That of its last attempt to commit.
 	OnConflict string `protobuf:"bytes,33,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
 	// The paths that its last conflict listed, in order, and the head at that time.
-	Contested     []string `protobuf:"bytes,34,rep,name=contested,proto3" json:"contested,omitempty"`
-	ContestedAt   uint64   `protobuf:"varint,35,opt,name=contested_at,json=contestedAt,proto3" json:"contested_at,omitempty"`
+	Contested   []string `protobuf:"bytes,34,rep,name=contested,proto3" json:"contested,omitempty"`
+	ContestedAt uint64   `protobuf:"varint,35,opt,name=contested_at,json=contestedAt,proto3" json:"contested_at,omitempty"`
+	// The upload that a spill's commit completes.
+	Completes     *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1879,6 +1881,13 @@ func (x *Transaction) GetContestedAt() uint64 {
 		return x.ContestedAt
 	}
 	return 0
+}
+
+func (x *Transaction) GetCompletes() *Object {
+	if x != nil {
+		return x.Completes
+	}
+	return nil
 }
 
 type Job struct {
@@ -2077,7 +2086,9 @@ type Fate struct {
 	// Once it has committed.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Once it has failed, or been aborted.
-	Error         *varvepb.Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error *varvepb.Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Beside that, for an upload that has become an object.
+	Completed     *Completion `protobuf:"bytes,110,opt,name=completed,proto3" json:"completed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2129,6 +2140,13 @@ func (x *Fate) GetVersion() uint64 {
 func (x *Fate) GetError() *varvepb.Error {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *Fate) GetCompleted() *Completion {
+	if x != nil {
+		return x.Completed
 	}
 	return nil
 }
@@ -2570,7 +2588,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xc5\x05\n" +
+	" \x01(\x04R\x0eforTransaction\"\xfc\x05\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2592,7 +2610,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\von_conflict\x18! \x01(\tR\n" +
 	"onConflict\x12\x1c\n" +
 	"\tcontested\x18\" \x03(\tR\tcontested\x12!\n" +
-	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\"9\n" +
+	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x125\n" +
+	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2615,11 +2634,12 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06yields\x18\t \x01(\bR\x06yields\x12\x18\n" +
 	"\aimplied\x18\n" +
 	" \x01(\bR\aimpliedB\r\n" +
-	"\v_if_version\"]\n" +
+	"\v_if_version\"\x98\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xad\x03\n" +
+	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x129\n" +
+	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\"\xad\x03\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
@@ -2695,6 +2715,7 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*varvepb.CommitOptions)(nil), // 30: varve.v1.CommitOptions
 	(*Upload)(nil),                // 31: varve.namespace.Upload
 	(*varvepb.Change)(nil),        // 32: varve.v1.Change
+	(*Completion)(nil),            // 33: varve.namespace.Completion
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
 	24, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
@@ -2714,14 +2735,16 @@ var file_namespacepb_rows_proto_depIdxs = []int32{
 	29, // 14: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
 	30, // 15: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
 	31, // 16: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	32, // 17: varve.namespace.Job.change:type_name -> varve.v1.Change
-	3,  // 18: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	29, // 19: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	27, // 17: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	32, // 18: varve.namespace.Job.change:type_name -> varve.v1.Change
+	3,  // 19: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	29, // 20: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	33, // 21: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }

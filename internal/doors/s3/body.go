@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/versity/versitygw/s3api/utils"
@@ -93,9 +94,12 @@ func (r *request) openBody(algorithm string) (*body, error) {
 func (r *request) payload() (from io.Reader, size int64, err error) {
 	r.incoming = patient.Body(r.w, r.Request)
 	from, size = r.incoming, r.ContentLength
-	switch payload := r.Header.Get(headerPayload); {
+	switch payload, decoded := r.Header.Get(headerPayload), r.Header.Get("X-Amz-Decoded-Content-Length"); {
 	case utils.IsStreamingPayload(payload):
 		from, size, err = r.decodeChunks(from)
+	case decoded != "" && decoded != strconv.FormatInt(size, 10):
+		// The lines around its chunks would be stored as the object's bytes.
+		err = invalidArgument("a body in chunks needs a %s that begins with STREAMING-", headerPayload)
 	case payload == "" || utils.IsUnsignedPaylod(payload):
 	case utils.IsSpecialPayload(payload):
 		err = notImplemented("%s", payload)

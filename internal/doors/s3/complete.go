@@ -6,12 +6,14 @@ import (
 	"encoding/xml"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -45,29 +47,42 @@ func (r *request) completeUpload() error {
 	}
 	change, err := r.assemble(named.Parts)
 	if err == nil {
-		err = r.writeObject(change, nil)
+		if err = r.writeObject(change, nil); !noSuchKey(err) {
+			err = r.explainUpload(err)
+		}
 	}
 	if err != nil {
-		return r.replyIfCompleted(err)
-	}
-	if err := r.endUpload(); err != nil {
-		r.log.Debug("an upload that is complete is left to expire", "bucket", r.bucket, "upload", r.uploadID(), "error", err)
+		return r.replyIfCompleted(named.Parts, err)
 	}
 	return r.replyCompleted(change.Object)
 }
 
 // replyIfCompleted answers a client that missed the first reply, and would now be told that its upload is gone, or that its
-// condition has failed.
-func (r *request) replyIfCompleted(failure error) error {
-	if code := translate(failure).BaseError().Code; code != "NoSuchUpload" && code != "PreconditionFailed" {
+// condition has failed. One that names other parts is not answered so, since the object is not the one that it asks for.
+func (r *request) replyIfCompleted(named []namedPart, failure error) error {
+	if code := translate(failure).BaseError().Code; !slices.Contains([]string{"NoSuchUpload", "NoSuchKey", "PreconditionFailed", "ConditionalRequestConflict"}, code) {
 		return failure
 	}
-	d, err := r.gateway.Peek(r.ctx, r.address(pb.Detail_DETAIL_OBJECT))
-	if err != nil || d.Object().Upload == "" || d.Object().Upload != r.uploadID() {
+	page, err := r.findUpload(&pb.ListParts{})
+	switch done := page.GetCompleted(); {
+	case errs.Is(err, errs.NotFound):
+		return failure
+	case err != nil:
+		return err
+	case done == nil || done.Object.Etag != etagOfParts(named):
 		return failure
 	}
-	r.setVersionID(headerVersionID, d.File.Version)
-	return r.replyCompleted(d.Object())
+	r.setVersionID(headerVersionID, page.Completed.Version)
+	return r.replyCompleted(page.Completed.Object)
+}
+
+func etagOfParts(named []namedPart) string {
+	etags := md5.New()
+	for _, part := range named {
+		sum, _ := hex.DecodeString(strings.Trim(part.ETag, `"`))
+		etags.Write(sum)
+	}
+	return fmt.Sprintf("%x-%d", etags.Sum(nil), len(named))
 }
 
 func (r *request) replyCompleted(o *pb.Object) error {
@@ -118,21 +133,19 @@ func (r *request) assemble(named []namedPart) (*pb.Change, error) {
 	}
 	o := &pb.Object{Headers: upload.Object.GetHeaders(), ChecksumAlgorithm: upload.Object.GetChecksumAlgorithm(), Upload: r.uploadID()}
 	change := newPut(r.key, &varvepb.Put{ContentType: upload.ContentType, Metadata: maps.Collect(byTurns(upload.Metadata))}, o)
-	change.Reuse = pb.Reuse_REUSE_STAGED
-	etags, size := md5.New(), uint64(0)
+	change.Reuse, change.Completes = pb.Reuse_REUSE_STAGED, true
+	size := uint64(0)
 	for i, part := range parts {
 		if part.File.Size < minPartBytes && i < len(parts)-1 {
 			return nil, s3err.GetEntityTooSmallErr(int64(part.File.Size), minPartBytes)
 		}
-		sum, _ := hex.DecodeString(part.Object.Etag)
-		etags.Write(sum)
 		kept := &pb.Part{Size: part.File.Size}
 		if o.ChecksumAlgorithm != "" {
 			kept.Checksum = part.Object.Checksum
 		}
 		o.Parts, change.Blocks, size = append(o.Parts, kept), append(change.Blocks, part.Blocks...), size+part.File.Size
 	}
-	o.Etag = fmt.Sprintf("%x-%d", etags.Sum(nil), len(parts))
+	o.Etag = etagOfParts(named)
 	if o.ChecksumAlgorithm != "" {
 		if o.Checksum, err = joinChecksums(o.ChecksumAlgorithm, upload.Composite, o.Parts); err != nil {
 			return nil, err

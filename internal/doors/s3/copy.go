@@ -28,13 +28,15 @@ type source struct {
 
 // findSource also sees that the caller may read it, and that it meets the request's conditions on it.
 func (r *request) findSource(detail pb.Detail) (*source, error) {
-	escaped, versionID, _ := strings.Cut(r.Header.Get(headerCopySource), "?versionId=")
+	escaped, versionID, versioned := strings.Cut(r.Header.Get(headerCopySource), "?versionId=")
 	path, err := url.PathUnescape(escaped)
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	s := &source{location: locate(bucket, key), versionID: versionID}
 	switch {
 	case err != nil || key == "":
 		return nil, invalidArgument("the source of a copy is a bucket, a slash and a key, escaped as in a URL")
+	case versioned && versionID == "":
+		return nil, errEmptyVersionID()
 	case !s.named():
 		return nil, s.errNoBucket()
 	}
@@ -98,16 +100,20 @@ func (r *request) copyObject() error {
 	} else if s.location == r.location && s.versionID == "" && sameSums {
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
+	change := newPut(r.key, put, o)
+	if s.location == r.location && s.versionID == "" {
+		// It is to change only the attributes, and must not bring the old bytes back over a write that comes between.
+		ifUnchanged(change, s.File)
+	}
 	reuses := s.namespace == r.namespace && sameSums
 	if reuses {
 		o.Etag, o.ChecksumAlgorithm, o.Checksum, o.Parts = s.Object().Etag, algorithm, s.Object().Checksum, s.Object().Parts
-		change := newPut(r.key, put, o)
 		if change.Blocks, change.Reuse = s.Blocks(), pb.Reuse_REUSE_COMMITTED; s.File.Version == 0 {
 			change.Reuse = pb.Reuse_REUSE_STAGED
 		}
 		err = r.writeObject(change, nil)
 	} else {
-		err = r.stream(s, gateway.Range{Length: math.MaxUint64}, algorithm, func(b *body) error { return r.writeObject(newPut(r.key, put, o), b) })
+		err = r.stream(s, gateway.Range{Length: math.MaxUint64}, algorithm, func(b *body) error { return r.writeObject(change, b) })
 	}
 	if err != nil {
 		return err

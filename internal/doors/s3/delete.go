@@ -29,6 +29,25 @@ type deletion struct {
 	refusal error
 }
 
+// UnmarshalXML refuses a condition that is empty, unknown or given in two ways. To drop it would be to delete what it protects.
+func (d *deletion) UnmarshalXML(decoder *xml.Decoder, start xml.StartElement) error {
+	var given struct {
+		Elements []element `xml:",any"`
+	}
+	if err := decoder.DecodeElement(&given, &start); err != nil {
+		return err
+	}
+	fields := map[string]*string{"Key": &d.Key, "VersionId": &d.VersionId, "ETag": &d.ETag, "LastModifiedTime": &d.LastModifiedTime, "Size": &d.Size}
+	for _, e := range given.Elements {
+		field := fields[e.XMLName.Local]
+		if field == nil || e.Text == "" && field != &d.Key || *field != "" && *field != e.Text {
+			return errs.New(errs.Invalid, "malformed deletion")
+		}
+		*field = e.Text
+	}
+	return nil
+}
+
 func (r *request) deleteObject() error {
 	d := &deletion{
 		Key: r.key, VersionId: r.query.Get("versionId"),

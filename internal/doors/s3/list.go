@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"encoding/base64"
+	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -46,8 +47,8 @@ func (l *listing) encode(key string) string {
 	return strings.ReplaceAll(strings.ReplaceAll(url.QueryEscape(key), "+", "%20"), "%2F", "/")
 }
 
-// fill reads pages of one version until it has as many entries as were asked for. If that version expires, the next reply goes on
-// at the newest: S3 promises no more.
+// fill reads pages of one version until it has as many entries as were asked for. If that version expires, the listing ends: to go on
+// at another would be to miss a file that has been moved meanwhile.
 func (r *request) fill(l *listing, from *pb.Listing, versions bool) error {
 	if l.last = from; l.limit == 0 {
 		return r.checkBucket(r.location)
@@ -62,21 +63,36 @@ func (r *request) fill(l *listing, from *pb.Listing, versions bool) error {
 			Limit: uint32(l.limit - l.count()), Versions: versions,
 		})
 		if errs.Is(err, errs.NotFound) && ref != r.ref {
-			if l.count() > 0 {
-				break
-			}
-			l.last.At, l.last.More = 0, true
-			continue
+			return r.errListingExpired(from)
 		} else if err != nil {
 			return err
 		}
 		for _, entry := range page.Entries {
+			if l.encoding == "" && strings.ContainsFunc(entry.File.Path, outsideXML) {
+				return invalidArgument("XML cannot hold the key %.200q; list it with encoding-type=url", entry.File.Path)
+			}
 			l.add(entry)
 		}
 		l.last = page
 	}
 	r.setAt(l.last.At)
 	return nil
+}
+
+// errListingExpired is no 404, which tools would take for an empty folder.
+func (r *request) errListingExpired(from *pb.Listing) error {
+	if err := r.checkBucket(r.location); err != nil {
+		return err
+	}
+	if from.At == 0 {
+		return errs.New(errs.Unavailable, "the version expired while it was being listed; nothing was applied")
+	}
+	return refusal(http.StatusGone, "ListingExpired", "the listing began at version %d, which has expired; begin it again, or list a snapshot", from.At)
+}
+
+// outsideXML reports whether the encoder would put another character in this one's place.
+func outsideXML(c rune) bool {
+	return c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xfffe || c == 0xffff
 }
 
 func (l *listing) add(entry *pb.Listed) {
@@ -89,12 +105,28 @@ func (l *listing) add(entry *pb.Listed) {
 
 func (l *listing) count() int32 { return int32(len(l.entries) + len(l.folders)) }
 
-// next is where a listing that was cut short goes on.
-func (l *listing) next() *string {
-	if !l.last.More {
+// markerSeparator is in no key, since none has an empty part.
+const markerSeparator = "//~"
+
+// next is where a listing that was cut short goes on. The older kinds have no token, so their marker is a key and then the version.
+func (r *request) next(l *listing) *string {
+	switch {
+	case !l.last.More:
 		return nil
+	case !names.IsMoving(r.ref):
+		return new(l.encode(l.last.After))
 	}
-	return new(l.encode(l.last.After))
+	return new(l.encode(l.last.After + markerSeparator + strconv.FormatUint(l.last.At, 10)))
+}
+
+// parseMarker also takes a key alone, after which a listing of the newest version begins.
+func (r *request) parseMarker(marker string) *pb.Listing {
+	if i := strings.LastIndex(marker, markerSeparator); i >= 0 {
+		if at, err := strconv.ParseUint(marker[i+len(markerSeparator):], 10, 64); err == nil {
+			return &pb.Listing{At: at, After: marker[:i]}
+		}
+	}
+	return &pb.Listing{After: marker}
 }
 
 // owner is the namespace, since objects belong to no key.
@@ -127,13 +159,13 @@ func (r *request) listObjects() error {
 		return err
 	}
 	marker := r.query.Get("marker")
-	if err := r.fill(l, &pb.Listing{After: marker}, false); err != nil {
+	if err := r.fill(l, r.parseMarker(marker), false); err != nil {
 		return err
 	}
 	// Clients do not decode this listing's prefix.
 	return r.reply(s3response.ListObjectsResult{
 		Name: &r.bucket, Prefix: &l.prefix, Delimiter: optional(l.encode(l.delimiter)), MaxKeys: &l.limit, EncodingType: l.encoding,
-		Marker: new(l.encode(marker)), NextMarker: l.next(), IsTruncated: &l.last.More, Contents: l.objects(r.owner()), CommonPrefixes: l.folders,
+		Marker: new(l.encode(marker)), NextMarker: r.next(l), IsTruncated: &l.last.More, Contents: l.objects(r.owner()), CommonPrefixes: l.folders,
 	})
 }
 

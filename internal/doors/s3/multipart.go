@@ -60,16 +60,25 @@ func (r *request) createUpload() error {
 	return r.reply(s3response.InitiateMultipartUploadResult{Bucket: r.bucket, Key: r.key, UploadId: id})
 }
 
-// readUpload returns the request's upload, with a page of its parts.
+// readUpload returns the request's upload, with a page of its parts, if it is still open.
 func (r *request) readUpload(list *pb.ListParts) (*pb.Listing, error) {
+	page, err := r.findUpload(list)
+	if err == nil && page.Completed != nil {
+		err = errs.New(errs.NotFound, "%s has been completed", r.uploadID())
+	}
+	return page, r.explainUpload(err)
+}
+
+// findUpload also returns one that has been completed.
+func (r *request) findUpload(list *pb.ListParts) (*pb.Listing, error) {
 	if !names.IsTransaction(r.uploadID()) {
-		return nil, r.explainUpload(errs.New(errs.NotFound, "that is no upload's ID"))
+		return nil, errs.New(errs.NotFound, "that is no upload's ID")
 	}
 	page, err := r.gateway.ListParts(r.ctx, r.namespace, r.uploadID(), list)
 	if err == nil && (page.Upload.Path != r.key || page.Upload.Transaction != r.ref) {
 		err = errs.New(errs.NotFound, "%s is an upload to another key or bucket", r.uploadID())
 	}
-	return page, r.explainUpload(err)
+	return page, err
 }
 
 // explainUpload says whether it is the upload that was not found, or its bucket.
@@ -118,12 +127,8 @@ func (r *request) abortUpload() error {
 	if _, err := r.readUpload(&pb.ListParts{}); err != nil {
 		return err
 	}
-	return r.noContent(r.endUpload())
-}
-
-func (r *request) endUpload() error {
 	_, err := r.gateway.AbortTransaction(r.ctx, &varvepb.TransactionRequest{Namespace: r.namespace, Transaction: r.uploadID()})
-	return err
+	return r.noContent(r.explainUpload(err))
 }
 
 func (r *request) uploadOwner() s3response.Owner {

@@ -113,6 +113,9 @@ func (r *request) checkSupported(op *operation) error {
 	if r.ContentLength != 0 && (r.Method != http.MethodPut && r.Method != http.MethodPost || r.Header[headerCopySource] != nil) {
 		return s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
 	}
+	if r.query.Has("versionId") && r.query.Get("versionId") == "" {
+		return errEmptyVersionID()
+	}
 	for name := range r.query {
 		// SDKs name the operation in x-id.
 		if name != op.selector && name != "x-id" && !slices.Contains(op.parameters, name) {
@@ -122,6 +125,9 @@ func (r *request) checkSupported(op *operation) error {
 	for name, values := range r.Header {
 		allowed, known := r.headers[name]
 		switch {
+		case len(values) > 1 && (name == "Content-Type" || name == "Content-Md5" || strings.HasPrefix(name, checksumPrefix)):
+			// One would be checked, against a signature or a body, and another would be kept or dropped.
+			return invalidArgument("%.80s must be given once", name)
 		case name == "Content-Range":
 			return notImplemented("writing a part of an object")
 		case !strings.HasPrefix(name, amzPrefix) || strings.HasPrefix(name, metadataPrefix) || strings.HasPrefix(name, checksumPrefix):

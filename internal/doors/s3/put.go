@@ -1,6 +1,9 @@
 package s3
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"math"
 	"net/http"
 	"strings"
 
@@ -49,7 +52,7 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 	if err := r.caller.May(r.ctx, access.Write, r.namespace); err != nil {
 		return 0, err
 	}
-	outcome, err := p.Commit(nil)
+	outcome, err := p.Commit(&varvepb.CommitOptions{IdempotencyKey: r.retryKey()})
 	return outcome.GetVersion(), err
 }
 
@@ -96,8 +99,12 @@ func (r *request) writeObject(change *pb.Change, b *body) error {
 	if err := r.checkKey(size); err != nil {
 		return err
 	}
-	if err := r.addConditions(change); err != nil {
-		return err
+	own := change.Change.IfVersion != nil || change.IfEtag != ""
+	if err := r.addConditions(change, own); err != nil {
+		if !r.mayHaveSucceeded(err) {
+			return err
+		}
+		change.Change.IfVersion = new(uint64(math.MaxUint64)) // No path is at that version, so only its key can answer it.
 	}
 	version, err := r.publish(r.ref, b, change)
 	if !lostRace(err) {
@@ -108,10 +115,30 @@ func (r *request) writeObject(change *pb.Change, b *body) error {
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 	}
 	// What came between may have the very ETag that was asked for.
-	if failure := r.addConditions(change); failure != nil {
+	if failure := r.addConditions(change, own); failure != nil {
 		return failure
 	}
+	if own {
+		return overwritten(err)
+	}
 	return errRace()
+}
+
+// retryKey is an idempotency key for a conditional PUT, made of the ID that AWS's SDKs keep through their retries. Without it a
+// write whose reply was lost would be refused because of itself. Others have none, since keys are kept for ever.
+func (r *request) retryKey() string {
+	id := r.Header.Get("Amz-Sdk-Invocation-Id")
+	if id == "" || r.ref != "" || r.Method != http.MethodPut || r.Header["If-Match"] == nil && r.Header["If-None-Match"] == nil {
+		return ""
+	}
+	return fmt.Sprintf("s3-%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q", r.caller.Name(), id, r.key)))
+}
+
+// mayHaveSucceeded reports whether it could be an earlier attempt's own write that makes the request's condition fail.
+func (r *request) mayHaveSucceeded(failure error) bool {
+	attempt, _, _ := strings.Cut(r.Header.Get("Amz-Sdk-Request"), ";")
+	failed := noSuchKey(failure) || translate(failure).StatusCode() == http.StatusPreconditionFailed
+	return failed && r.retryKey() != "" && attempt != "attempt=1"
 }
 
 func lostRace(err error) bool {
@@ -124,19 +151,20 @@ func errRace() error {
 }
 
 // addConditions makes the request's conditions ones that the log decides. One on an ETag is held against the object as it is
-// now, before any bytes are taken, and becomes the condition that the object is still that one.
-func (r *request) addConditions(change *pb.Change) error {
+// now, before any bytes are taken, and becomes the condition that the object is still that one. A change that has that condition
+// of its own keeps it.
+func (r *request) addConditions(change *pb.Change, own bool) error {
 	match, noneMatch := utils.ParsePreconditionMatchHeaders(r.view)
 	switch {
 	case match == nil && noneMatch == nil:
 		return nil
-	case match == nil && *noneMatch == "*":
+	case match == nil && *noneMatch == "*" && !own:
 		change.Change.IfVersion = new(uint64(0))
 		return nil
 	}
 	d, err := r.gateway.Peek(r.ctx, r.address(pb.Detail_DETAIL_OBJECT))
 	switch {
-	case noSuchKey(err) && match == nil:
+	case noSuchKey(err) && match == nil && !own:
 		change.Change.IfVersion = new(uint64(0))
 		return nil
 	case err != nil:
@@ -146,7 +174,11 @@ func (r *request) addConditions(change *pb.Change) error {
 	case noneMatch != nil && matchesWeakly(*noneMatch, d):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 	}
-	ifUnchanged(change, d.File)
+	if !own {
+		ifUnchanged(change, d.File)
+	} else if file := d.File; file.Version != change.Change.GetIfVersion() || file.Version == 0 && file.Etag != change.IfEtag {
+		return errRace()
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha1"
 	"encoding/base64"
 	"maps"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,12 +29,26 @@ func (r *request) checkOldPresignature() (accessKey string, err error) {
 			return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 		}
 	}
+	// Likewise a header from the query could swallow the lines that follow it, up to some that a file's name has brought.
+	for _, values := range r.Header {
+		if slices.ContainsFunc(values, func(value string) bool { return strings.Contains(value, "\n") }) {
+			return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
+		}
+	}
 	mac := hmac.New(sha1.New, []byte(r.guard.Secret(accessKey)))
 	mac.Write([]byte(r.oldStringToSign(until)))
 	if !hmac.Equal([]byte(base64.StdEncoding.EncodeToString(mac.Sum(nil))), []byte(signature)) {
 		return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 	}
+	// Nothing shows whether the URL was made with a prefix, which its holder has then left out.
+	if r.Method == http.MethodGet && r.key == "" && !r.query.Has("location") && !r.query.Has("versioning") {
+		return "", errOldListing()
+	}
 	return accessKey, nil
+}
+
+func errOldListing() error {
+	return refusal(http.StatusForbidden, "AccessDenied", `signature version 2 does not cover a listing's parameters; presign it with signature_version="s3v4"`)
 }
 
 func (r *request) oldStringToSign(expires string) string {

@@ -19,6 +19,8 @@ import (
 // An object's version ID is the ref of the commit that wrote it, such as v42. What a transaction has written has none yet.
 const noVersionID = "null"
 
+const maxLooksAtOldest = 5
+
 func versionID(version uint64) string {
 	if version == 0 {
 		return noVersionID
@@ -33,6 +35,9 @@ func parseVersionID(id string) (uint64, error) {
 	}
 	return ref.Version, nil
 }
+
+// errEmptyVersionID is for a variable that was never set. To take it for no version would be to read or delete the newest.
+func errEmptyVersionID() error { return invalidArgument("a version ID must not be empty") }
 
 func (r *request) setVersionID(header string, version uint64) {
 	if version != 0 {
@@ -66,7 +71,9 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 		d, err := open(r.ctx, a)
 		if err == nil && d.File.Version != version {
 			d.Close()
-			return nil, errs.New(errs.NotFound, "it is another version")
+			another := errs.New(errs.NotFound, "it is another version")
+			another.Paths = []*varvepb.PathVersion{{Path: a.Path}}
+			return nil, another
 		}
 		return d, err
 	}
@@ -75,14 +82,20 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 			return d, err
 		}
 	}
-	ns, err := r.gateway.GetNamespace(r.ctx, &varvepb.GetNamespaceRequest{Name: a.Namespace})
-	if err != nil {
-		return nil, err
+	for range maxLooksAtOldest {
+		ns, err := r.gateway.GetNamespace(r.ctx, &varvepb.GetNamespaceRequest{Name: a.Namespace})
+		if err != nil {
+			return nil, err
+		}
+		// If that version has expired meanwhile, the next may still have the object.
+		switch d, err := at(names.VersionRef(ns.Oldest)); {
+		case noSuchKey(err):
+			return nil, s3err.GetNoSuchVersionErr(a.Path, id)
+		case !errs.Is(err, errs.NotFound):
+			return d, err
+		}
 	}
-	if d, err := at(names.VersionRef(ns.Oldest)); !errs.Is(err, errs.NotFound) {
-		return d, err
-	}
-	return nil, s3err.GetNoSuchVersionErr(a.Path, id)
+	return nil, errs.New(errs.Unavailable, "versions expire faster than the oldest can be read; nothing was applied")
 }
 
 // checkReached keeps a snapshot's bucket, or any other with a ref, from serving what was written after it.
@@ -102,7 +115,7 @@ func (r *request) listVersions() error {
 	if err != nil {
 		return err
 	}
-	from, id := &pb.Listing{After: r.query.Get("key-marker")}, r.query.Get("version-id-marker")
+	from, id := r.parseMarker(r.query.Get("key-marker")), r.query.Get("version-id-marker")
 	if id != "" {
 		if from.AfterVersion, err = parseVersionID(id); err != nil {
 			return err
@@ -110,12 +123,12 @@ func (r *request) listVersions() error {
 	}
 	result := s3response.ListVersionsResult{
 		Name: &r.bucket, Prefix: new(l.encode(l.prefix)), Delimiter: optional(l.encode(l.delimiter)), MaxKeys: &l.limit, EncodingType: l.encoding,
-		KeyMarker: new(l.encode(from.After)), VersionIdMarker: &id,
+		KeyMarker: new(l.encode(r.query.Get("key-marker"))), VersionIdMarker: &id,
 	}
 	if err := r.fill(l, from, true); err != nil {
 		return err
 	}
-	result.CommonPrefixes, result.IsTruncated, result.NextKeyMarker = l.folders, &l.last.More, l.next()
+	result.CommonPrefixes, result.IsTruncated, result.NextKeyMarker = l.folders, &l.last.More, r.next(l)
 	if l.last.More {
 		result.NextVersionIdMarker = new(versionID(l.last.AfterVersion))
 	}

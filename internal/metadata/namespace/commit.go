@@ -25,6 +25,10 @@ func (s step) commit(commit *pb.Commit) *pb.Result {
 	if decided := s.prejudge(commit.Options, fingerprint); decided != nil {
 		return decided
 	}
+	completed := completedBy(commit.Changes)
+	if err := s.checkCompletion(completed); err != nil {
+		return failed(err)
+	}
 	p := s.newPlan(s.head(), piecesPerEntry)
 	switch err := p.addAll(commit.Changes); {
 	case errors.Is(err, errPlanFull):
@@ -53,6 +57,7 @@ func (s step) commit(commit *pb.Commit) *pb.Result {
 		}
 		s.change(path, e.before, e.after, layer{birth: s.header.Head, unixMs: s.unixMs})
 	}
+	s.complete(completed, s.header.Head)
 	return succeeded(s.header.Head)
 }
 

@@ -36,6 +36,13 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 		t.Failure = nil
 		return told
 	}
+	completed := completedBy(commit.Changes)
+	if t.Kind == pb.Transaction_KIND_SPILL {
+		t.Completes, completed = cmp.Or(completed, t.Completes), nil // It is the spill's commit that applies the put.
+	}
+	if err := s.checkCompletion(completed); err != nil {
+		return failed(err)
+	}
 	s.nameChanges(t, commit.Changes)
 	p, jobs, err := s.planStage(lease, commit.Changes)
 	if err != nil && (t.Kind == pb.Transaction_KIND_LONG || errs.Is(err, errs.Overloaded)) {
@@ -53,6 +60,7 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 		for _, change := range commit.Changes {
 			s.claim(lease, change)
 		}
+		s.complete(completed, 0)
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
 		addRemovals(t, commit.Changes)

@@ -118,8 +118,10 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions) *pb.
 func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOptions) *pb.Result {
 	t := lease.Transaction
 	result := s.prejudge(options, fingerprintOf(t))
-	switch {
+	switch ended := s.checkCompletion(t.Completes); {
 	case result != nil:
+	case ended != nil:
+		result = failed(ended)
 	case t.Failure != nil:
 		result, t.Failure = failed(t.Failure), nil
 	default:
@@ -174,6 +176,7 @@ func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.Comm
 		s.stopWaiting(lease, succeeded(l.Version))
 	}
 	s.end(lease, &pb.Fate{Version: l.Version})
+	s.complete(lease.Transaction.Completes, l.Version)
 }
 
 // advanceStagedCommit does a piece of the staged commit, or starts the next.

@@ -166,6 +166,8 @@ func (s step) abort(abort *pb.Abort) *pb.Result {
 		s.discard(lease, errs.New(errs.NotFound, "it was aborted, and nothing that it wrote was applied"))
 	case fate.GetVersion() != 0:
 		return failed(errs.New(errs.Conflict, "%s has already committed, as version %d", ref, fate.Version))
+	case fate.GetCompleted() != nil:
+		return failed(err)
 	case fate.GetError() != nil:
 	case fate == nil || names.IsName(ref) || numberOfRef(s.header, ref) == 0:
 		return failed(err)

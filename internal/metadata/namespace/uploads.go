@@ -12,13 +12,52 @@ import (
 )
 
 // A multipart upload is a transaction whose intents are its parts. So it is renewed, bounded, repaired, aborted and
-// collected as any other. It ends by an abort, after a put has named its blocks or when the client gives up.
+// collected as any other. It ends in the very entry that applies the put of its blocks, or by an abort, so only one of those succeeds.
 
 func errUpload(ref string) error {
 	return errs.New(errs.Invalid, "%s is an S3 multipart upload, which can only be aborted from here", ref)
 }
 
-func notAPart(c *pb.Change) bool { return c.Object == nil || c.Change.GetPut() == nil }
+// notAPart also keeps out the objects of one who has taken the upload for a bucket, since nobody could ever read them.
+func notAPart(c *pb.Change) bool {
+	return c.Object == nil || c.Change.GetPut() == nil || c.Completes || strings.Trim(c.Change.Path, "0123456789") != ""
+}
+
+// completedBy returns the object that the changes make of an upload, or nil.
+func completedBy(changes []*pb.Change) *pb.Object {
+	if len(changes) != 1 || !changes[0].Completes {
+		return nil
+	}
+	o := changes[0].Object
+	return &pb.Object{Etag: o.GetEtag(), ChecksumAlgorithm: o.GetChecksumAlgorithm(), Checksum: o.GetChecksum(), Upload: o.GetUpload()}
+}
+
+// checkCompletion reports why the object's upload can no longer become it. The object may be nil.
+func (s step) checkCompletion(o *pb.Object) error {
+	if o == nil {
+		return nil
+	}
+	lease, err := s.use(o.Upload)
+	if err == nil && lease.Transaction.Upload == nil {
+		return errs.New(errs.NotFound, "%s is no upload", o.Upload)
+	}
+	return err
+}
+
+// complete ends the upload that has become an object, at a version or else in a transaction. It follows checkCompletion.
+func (s step) complete(o *pb.Object, version uint64) {
+	if o == nil {
+		return
+	}
+	fate, _ := readFate(s.rows, s.header, o.Upload)
+	lease := s.leases.open[fate.GetLease()]
+	u := lease.Transaction.Upload
+	s.addCleanup(numberKey(tableIntents, lease.Id))
+	s.end(lease, &pb.Fate{
+		Error:     errs.New(errs.NotFound, "it was completed"),
+		Completed: &pb.Completion{Upload: &pb.Upload{Path: u.Path, Transaction: u.Transaction}, Object: o, Version: version},
+	})
+}
 
 // lifeOf returns how long a new transaction may idle. An upload into another has that one's life, so that whoever renews
 // the upload renews both in time.
@@ -40,6 +79,10 @@ func (s step) lifeOf(begin *pb.Begin) (lifeMs uint64, err error) {
 }
 
 func (q query) listParts(ref string, asked *pb.ListParts) error {
+	if fate, _ := readFate(q.rows, q.header, ref); fate.GetCompleted() != nil {
+		q.answer.Objects = &pb.Listing{Upload: fate.Completed.Upload, Completed: fate.Completed}
+		return nil
+	}
 	lease, err := readTransaction(q.rows, q.header, ref)
 	if err != nil {
 		return err

@@ -1,0 +1,183 @@
+package s3
+
+import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/signer"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/test/harness"
+)
+
+func TestARequestGetsWhatItAsksForOrAnError(t *testing.T) {
+	t.Parallel()
+	inBuckets(t, map[string]func(user, *harness.Cluster){
+		"expired": aListingEndsWithItsVersion, "older": olderListingsAreOfOneVersion, "odd-keys": noListingShowsAnotherKey,
+		"blank": noEmptyConditionIsDropped, "framed": chunksAreNotStoredWithTheirLines, "churning": aRetainedVersionIsFoundWhileOthersExpire,
+		"prefixed": anOldSignatureOpensNoListing, "forged": anOldSignatureOpensNoOtherObject, "typed": aSignedHeaderCannotBeOverridden,
+	})
+}
+
+func keepVersions(u user, c *harness.Cluster, namespace string, versions uint64) {
+	_, err := c.Client().UpdateNamespace(u.t.Context(), namespace, client.Settings{KeepVersions: &versions})
+	must(u.t, err)
+}
+
+// secondPages lists one key in each of the three ways, and returns the requests that go on from there.
+func secondPages(u user, bucket string) []string {
+	next := func(query, parameter, element string) string {
+		line := "GET /" + bucket + "?" + query
+		return line + "&" + parameter + "=" + url.QueryEscape(u.ok(line+"&max-keys=1", nil).text(element))
+	}
+	return []string{next("list-type=2", "continuation-token", "NextContinuationToken"), next("prefix=", "marker", "NextMarker"), next("versions=", "key-marker", "NextKeyMarker")}
+}
+
+func aListingEndsWithItsVersion(u user, c *harness.Cluster) {
+	publishEmpty(u, c, "expired", "a", "b")
+	pages := secondPages(u, "expired")
+	c.Varve("mv", "varve://expired/b", "varve://expired/0").OK(u.t)
+	keepVersions(u, c, "expired", 1)
+	harness.Eventually(u.t, "expiry", func() error {
+		if a := u.do("GET /expired--v1", nil); a.code() != "NoSuchBucket" {
+			return fmt.Errorf("%v", a)
+		}
+		return nil
+	})
+	for _, line := range pages {
+		u.want("ListingExpired", line, nil)
+	}
+}
+
+func olderListingsAreOfOneVersion(u user, c *harness.Cluster) {
+	publishEmpty(u, c, "older", "a", "b")
+	pages := secondPages(u, "older")
+	c.Varve("mv", "varve://older/b", "varve://older/c").OK(u.t)
+	for _, line := range pages {
+		if keys := u.ok(line, nil).text("Key"); keys != "b" {
+			u.t.Errorf("%s has %q", line, keys)
+		}
+	}
+	if keys := u.ok("GET /older?marker=a", nil).text("Key"); keys != "c" {
+		u.t.Errorf("after a key alone come %q", keys)
+	}
+}
+
+func noListingShowsAnotherKey(u user, c *harness.Cluster) {
+	publishEmpty(u, c, "odd-keys", "a\x01")
+	u.want("InvalidArgument", "GET /odd-keys?list-type=2", nil)
+	if keys := u.ok("GET /odd-keys?list-type=2&encoding-type=url", nil).text("Key"); keys != "a%01" {
+		u.t.Errorf("the keys are %q", keys)
+	}
+}
+
+func noEmptyConditionIsDropped(u user, c *harness.Cluster) {
+	u.ok("PUT /blank/a", nil)
+	u.want("InvalidArgument", "GET /blank/a?versionId=", nil)
+	u.want("InvalidArgument", "PUT /blank/b", nil, "X-Amz-Copy-Source", "blank/a?versionId=")
+	u.want("InvalidArgument", "DELETE /blank/a?versionId=", nil)
+	for _, condition := range []string{"<ETag></ETag>", "<VersionId/>", "<Size/>", "<Etag>other</Etag>", "<Size>1</Size><Size>0</Size>"} {
+		u.want("MalformedXML", "POST /blank?delete", []byte("<Delete><Object><Key>a</Key>"+condition+"</Object></Delete>"))
+	}
+	if head(u.t, c, "blank") != 1 {
+		u.t.Error("something was applied")
+	}
+}
+
+func chunksAreNotStoredWithTheirLines(u user, _ *harness.Cluster) {
+	u.want("InvalidArgument", "PUT /framed/a", []byte("1\r\nx\r\n0\r\n\r\n"),
+		"X-Amz-Content-Sha256", unsignedPayload, "Content-Encoding", "aws-chunked", "X-Amz-Decoded-Content-Length", "1")
+}
+
+// The commit that wrote the object has expired, and the oldest version, which still has it, keeps changing.
+func aRetainedVersionIsFoundWhileOthersExpire(u user, c *harness.Cluster) {
+	const kept = 150
+	u.ok("PUT /churning/a", []byte("old"))
+	for range kept {
+		u.ok("PUT /churning/other", nil)
+	}
+	u.ok("PUT /churning/a", []byte("new"))
+	keepVersions(u, c, "churning", kept)
+	var readers sync.WaitGroup
+	done := make(chan struct{})
+	for range 4 {
+		readers.Go(func() {
+			for {
+				select {
+				case <-done:
+					return
+				default:
+				}
+				if a := u.do("HEAD /churning/a?versionId=v1", nil); a.status == http.StatusNotFound {
+					u.t.Error("a version that is retained was not found")
+					return
+				}
+			}
+		})
+	}
+	defer readers.Wait()
+	defer close(done)
+	for range kept - 10 {
+		u.ok("PUT /churning/other", nil)
+	}
+}
+
+// oldSignature returns the query of a URL that is presigned by version 2, for a resource as that version writes it.
+func (u user) oldSignature(expires, resource string) url.Values {
+	mac := hmac.New(sha1.New, []byte(u.secretKey))
+	mac.Write([]byte("GET\n\n\n" + expires + "\n" + resource))
+	return url.Values{"AWSAccessKeyId": {u.accessKey}, "Expires": {expires}, "Signature": {base64.StdEncoding.EncodeToString(mac.Sum(nil))}}
+}
+
+func (u user) follow(path string, query url.Values) answer {
+	r := u.unsigned("GET "+path+"?"+query.Encode(), nil)
+	r.Header.Del("X-Amz-Content-Sha256")
+	return send(r)
+}
+
+func inAnHour() string { return strconv.FormatInt(time.Now().Add(time.Hour).Unix(), 10) }
+
+// This is also the signature of a listing with any prefix.
+func anOldSignatureOpensNoListing(u user, _ *harness.Cluster) {
+	u.ok("PUT /prefixed/private", nil)
+	if a := u.follow("/prefixed", u.oldSignature(inAnHour(), "/prefixed/")); a.status != http.StatusForbidden {
+		u.t.Errorf("got %v", a)
+	}
+	if a := u.follow("/prefixed/private", u.oldSignature(inAnHour(), "/prefixed/private")); a.status != http.StatusOK {
+		u.t.Errorf("an object's URL gets %v", a)
+	}
+}
+
+// A site presigns a download, under a name that its visitor has chosen.
+func anOldSignatureOpensNoOtherObject(u user, _ *harness.Cluster) {
+	u.ok("PUT /forged/private", []byte("secret"))
+	expires, before := inAnHour(), "/forged/shared?response-content-disposition=attachment; filename="
+	query := u.oldSignature(expires, before+"\n9999999999\n/forged/private")
+	query.Set("Expires", "9999999999")
+	query.Set("Content-Type", "\n"+expires+"\n"+before)
+	if a := u.follow("/forged/private", query); a.status != http.StatusForbidden {
+		u.t.Errorf("got %v", a)
+	}
+}
+
+func aSignedHeaderCannotBeOverridden(u user, _ *harness.Cluster) {
+	r := u.unsigned("PUT /typed/a", nil, "Content-Type", "image/png")
+	r.Header.Del("X-Amz-Content-Sha256")
+	r = signer.PreSignV4(*r, u.accessKey, u.secretKey, "", "us-east-1", 600)
+	if !strings.Contains(r.URL.RawQuery, "content-type") {
+		u.t.Fatalf("the type is not signed in %s", r.URL)
+	}
+	r.Header["Content-Type"] = []string{"text/html", "image/png"}
+	if a := send(r); a.status/100 != 4 {
+		u.t.Errorf("got %v, and the type is %s", a, u.do("HEAD /typed/a", nil).header.Get("Content-Type"))
+	}
+}

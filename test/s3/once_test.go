@@ -1,0 +1,157 @@
+package s3
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/test/harness"
+)
+
+// inBuckets gives each test a bucket of its name, in one cluster.
+func inBuckets(t *testing.T, tests map[string]func(user, *harness.Cluster)) {
+	c := start(t)
+	for bucket, test := range tests {
+		t.Run(bucket, func(t *testing.T) {
+			t.Parallel()
+			u := admin(t, c)
+			u.ok("PUT /"+bucket, nil)
+			test(u, c)
+			wantCleanAudit(t, c, bucket)
+		})
+	}
+}
+
+func TestRequestsThatRaceOrAreRepeatedUndoNothing(t *testing.T) {
+	t.Parallel()
+	inBuckets(t, map[string]func(user, *harness.Cluster){
+		"twice": anUploadIsCompletedOnce, "either": anUploadIsCompletedOrAborted, "repeated": aRepeatedCompletionGetsItsOwnAnswer,
+		"touched": aCopyOntoItselfUndoesNoWrite, "locks": aConditionalPutIsNotRefusedBecauseOfItself, "no-bucket": anUploadIsNoBucket,
+		"plain": aPlainPutThatIsRepeatedIsAppliedAgain,
+	})
+}
+
+// together sends each request to a gateway of its own.
+func together(u user, c *harness.Cluster, requests ...func(user) answer) []answer {
+	answers := make([]answer, len(requests))
+	var racers sync.WaitGroup
+	for i, request := range requests {
+		racers.Go(func() { answers[i] = request(user{u.t, c.Endpoints()[i], u.accessKey, u.secretKey}) })
+	}
+	racers.Wait()
+	return answers
+}
+
+func sending(line string, body []byte, headers ...string) func(user) answer {
+	return func(u user) answer { return u.do(line, body, headers...) }
+}
+
+func (a answer) version() string { return a.header.Get("X-Amz-Version-Id") }
+
+func anUploadIsCompletedOnce(u user, c *harness.Cluster) {
+	for round := range 15 {
+		upload, document := u.beginUpload("/twice/a", []byte("part"))
+		complete := sending("POST "+upload, document)
+		for _, a := range together(u, c, complete, complete, complete, complete) {
+			if want := fmt.Sprint("v", round+1); a.status != http.StatusOK || a.version() != want {
+				u.t.Fatalf("want %s, and got %q in %v", want, a.version(), a)
+			}
+		}
+	}
+}
+
+func anUploadIsCompletedOrAborted(u user, c *harness.Cluster) {
+	_, inTransaction := begin(u, c, "either", 0)
+	for round := range 30 {
+		path := fmt.Sprint([]string{"/either", inTransaction}[round%2], "/", round)
+		upload, document := u.beginUpload(path, []byte("part"))
+		answers := together(u, c, sending("POST "+upload, document), sending("DELETE "+upload, nil))
+		completed, aborted, there := answers[0].status == http.StatusOK, answers[1].status == http.StatusNoContent, u.do("GET "+path, nil)
+		if completed == aborted || completed != (there.status == http.StatusOK) {
+			u.t.Fatalf("%s: got %v, and then %v", path, answers, there)
+		}
+	}
+}
+
+func aRepeatedCompletionGetsItsOwnAnswer(u user, c *harness.Cluster) {
+	_, inTransaction := begin(u, c, "repeated", 0)
+	for _, path := range []string{"/repeated/a", inTransaction + "/b"} {
+		upload, document := u.beginUpload(path, randomBytes(1, 5*mib), []byte("end"))
+		first := u.ok("POST "+upload, document, "If-None-Match", "*")
+		shorter := append(bytes.Clone(document[:bytes.LastIndex(document, []byte("<Part>"))]), "</CompleteMultipartUpload>"...)
+		u.want("NoSuchUpload", "POST "+upload, shorter)
+		u.ok("PUT "+path, []byte("newer"))
+		if again := u.do("POST "+upload, document, "If-None-Match", "*"); again.text("ETag") != first.text("ETag") || again.version() != first.version() {
+			u.t.Errorf("%v, and then %v", first, again)
+		}
+		for _, line := range []string{"GET " + upload, "DELETE " + upload, "PUT " + upload + "&partNumber=1"} {
+			u.want("NoSuchUpload", line, nil)
+		}
+		if got := u.ok("GET "+path, nil); string(got.body) != "newer" {
+			u.t.Errorf("the newer write was undone: %.20q", got.body)
+		}
+	}
+}
+
+// Tools change an object's time or type so. In either order, the bytes are then those of the PUT.
+func aCopyOntoItselfUndoesNoWrite(u user, c *harness.Cluster) {
+	_, inTransaction := begin(u, c, "touched", 0)
+	for _, path := range []string{"/touched/a", inTransaction + "/b"} {
+		u.ok("PUT "+path, nil)
+		headers := []string{"X-Amz-Copy-Source", path, "X-Amz-Metadata-Directive", "REPLACE"}
+		touch := sending("PUT "+path, nil, headers...)
+		for round := range 20 {
+			data := fmt.Append(nil, round)
+			answers := together(u, c, sending("PUT "+path, data), touch, touch, touch)
+			if got := u.ok("GET "+path, nil); answers[0].status == http.StatusOK && !bytes.Equal(got.body, data) {
+				u.t.Fatalf("%s has %q after a PUT of %q", path, got.body, data)
+			}
+		}
+		u.ok("PUT "+path, nil, append(headers, "If-Match", u.ok("HEAD "+path, nil).header.Get("Etag"))...)
+		u.want("PreconditionFailed", "PUT "+path, nil, append(headers, "If-None-Match", "*")...)
+	}
+}
+
+// asAttempt adds what AWS's SDKs send.
+func asAttempt(id string, attempt int, headers ...string) []string {
+	return append(headers, "Amz-Sdk-Invocation-Id", id, "Amz-Sdk-Request", fmt.Sprintf("attempt=%d; max=5", attempt))
+}
+
+func aConditionalPutIsNotRefusedBecauseOfItself(u user, c *harness.Cluster) {
+	condition := []string{"If-None-Match", "*"}
+	for _, id := range []string{"first", "second"} {
+		won := u.ok("PUT /locks/a", []byte(id), asAttempt(id, 1, condition...)...)
+		if again := u.do("PUT /locks/a", []byte(id), asAttempt(id, 2, condition...)...); again.status != http.StatusOK || again.version() != won.version() {
+			u.t.Errorf("%q made %s, and then got %v", condition, won.version(), again)
+		}
+		for attempt := range 2 {
+			u.want("PreconditionFailed", "PUT /locks/a", []byte(id), asAttempt("another's", attempt+1, condition...)...)
+		}
+		condition = []string{"If-Match", won.header.Get("Etag")}
+	}
+	u.ok("DELETE /locks/a", nil)
+	u.ok("PUT /locks/a", []byte("first"), asAttempt("first", 3, "If-None-Match", "*")...)
+	u.want("NoSuchKey", "PUT /locks/a", nil, asAttempt("third", 2, condition...)...)
+	if head(u.t, c, "locks") != 3 {
+		u.t.Error("a lock that had been given back was taken again")
+	}
+}
+
+func aPlainPutThatIsRepeatedIsAppliedAgain(u user, c *harness.Cluster) {
+	first, again := u.ok("PUT /plain/a", nil, asAttempt("id", 1)...), u.ok("PUT /plain/a", nil, asAttempt("id", 2)...)
+	knownbug.Expect(u.t, "s3-repeated-put", first.version() != again.version(), "the retry of a PUT with no condition makes a second version")
+	_, inTransaction := begin(u, c, "plain", 0)
+	u.ok("PUT "+inTransaction+"/b", nil, asAttempt("id", 1, "If-None-Match", "*")...)
+	again = u.do("PUT "+inTransaction+"/b", nil, asAttempt("id", 2, "If-None-Match", "*")...)
+	knownbug.Expect(u.t, "s3-repeated-put", again.status == http.StatusPreconditionFailed, "in a transaction, the retry of a conditional PUT is refused because of itself")
+}
+
+func anUploadIsNoBucket(u user, _ *harness.Cluster) {
+	upload, _ := u.beginUpload("/no-bucket/a")
+	_, id, _ := strings.Cut(upload, "=")
+	u.want("InvalidArgument", "PUT /no-bucket--"+id+"/result", []byte("nobody could read this"))
+}
