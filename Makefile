@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build test test-tools race-build faults fuzz simulate mutants ordeal model seeds soak scale-bench peers lint alerts proto profile reference demo clean
+.PHONY: build test test-tools race-build faults promise-check fuzz simulate mutants ordeal model seeds soak scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 # The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
@@ -29,14 +29,16 @@ LONGEST = ./test/endtoend ./test/promises ./test/ordeal
 # Both take 200 seeds of the namespace's model. It has one goroutine, so its 10,000 are run without the race detector.
 # The tests in test/ start real clusters, so they run last and have the machine to themselves, four packages at a time and the longest first.
 # What comes before them all looks at no clock, and so runs side by side. Spin is installed first, since apt runs one at a time.
+# No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.
+TEST_TIMEOUT ?= 80m
 test:
 	scripts/need-spin.sh
 	$(MAKE) --no-print-directory --output-sync -j build lint model test-tools race-build
-	go test ./internal/node
-	go test $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
-	GOGC=800 go test -count=1 -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
-	go test -race -p 4 -parallel 4 $(SLOWEST) $(PACKAGES)
-	go test -count=1 -timeout 30m -p 4 $(LONGEST) ./test/...
+	go test -timeout $(TEST_TIMEOUT) ./internal/node
+	go test -timeout $(TEST_TIMEOUT) $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
+	GOGC=800 go test -count=1 -timeout $(TEST_TIMEOUT) -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
+	go test -race -timeout $(TEST_TIMEOUT) -p 4 -parallel 4 $(SLOWEST) $(PACKAGES)
+	go test -count=1 -timeout $(TEST_TIMEOUT) -p 4 $(LONGEST) ./test/...
 
 test-tools:
 	scripts/need-etcd.sh
@@ -97,6 +99,14 @@ MINUTES ?= 2.5
 faults: SEEDS = 50
 faults: build
 	CGO_ENABLED=$(if $(findstring --race,$(FLAGS)),1,0) bin/varve-lab faults --first $(FIRST) --seeds $(SEEDS) --minutes $(MINUTES) --at-once $(JOBS) $(FLAGS)
+
+# Twelve processes against docs/promise-list.md, from outside. The kinds of fault are dealt out to PARTS runs side by side, with the
+# seeds from FIRST on, and each is met once. A run needs root, four cores and 6 GiB of memory. FLAGS go to check.py.
+PARTS ?= 1
+promise-check: build
+	scripts/need-promise-check.sh
+	seq $(PARTS) | xargs -P $(PARTS) -I % sh -c '.tools/python/bin/python lab/promise-check/check.py --varve bin/varve \
+		--seed $$(($(FIRST) + % - 1)) --part %/$(PARTS) $(FLAGS)'
 
 # Whole clusters on simulated time, network and disks, one for each seed and JOBS at once. A failure prints the command that
 # replays it. REPLAYS runs each seed so often again and compares the traces. OVERLAY is a file as for `go build -overlay`.

@@ -25,6 +25,7 @@ func TestARequestGetsWhatItAsksForOrAnError(t *testing.T) {
 		"expired": aListingEndsWithItsVersion, "older": olderListingsAreOfOneVersion, "odd-keys": noListingShowsAnotherKey,
 		"blank": noEmptyConditionIsDropped, "framed": chunksAreNotStoredWithTheirLines, "churning": aRetainedVersionIsFoundWhileOthersExpire,
 		"prefixed": anOldSignatureOpensNoListing, "forged": anOldSignatureOpensNoOtherObject, "typed": aSignedHeaderCannotBeOverridden,
+		"succeeded": noListingGoesOnInASuccessor,
 	})
 }
 
@@ -69,6 +70,17 @@ func olderListingsAreOfOneVersion(u user, c *harness.Cluster) {
 	}
 	if keys := u.ok("GET /older?marker=a", nil).text("Key"); keys != "c" {
 		u.t.Errorf("after a key alone come %q", keys)
+	}
+}
+
+func noListingGoesOnInASuccessor(u user, c *harness.Cluster) {
+	publishEmpty(u, c, "succeeded", "a", "b")
+	pages := secondPages(u, "succeeded")
+	must(u.t, c.Client().DeleteNamespace(u.t.Context(), "succeeded"))
+	u.ok("PUT /succeeded", nil)
+	publishEmpty(u, c, "succeeded", "a", "c")
+	for _, line := range pages {
+		u.want("NoSuchBucket", line, nil)
 	}
 }
 

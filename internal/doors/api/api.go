@@ -62,6 +62,9 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w = p
 	}
 	caller, err := d.guard.Basic(r)
+	if err == nil {
+		r, err = withSame(r)
+	}
 	switch {
 	case err != nil:
 	case route == "files" && (r.Method == http.MethodGet || r.Method == http.MethodHead):
@@ -121,6 +124,9 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 		response, err := serve(caller.Context(r.Context()), request)
 		if err != nil {
 			return err
+		}
+		if isRead(request) {
+			nameFound(r.Context(), w)
 		}
 		if tellsOfChange(response) {
 			writeMessage(w, wantsBinary(r), http.StatusOK, response)
@@ -189,16 +195,9 @@ func (d *door) admitCommit(next endpoint) endpoint {
 		body, watched := patient.Body(w, r), *r
 		counted := patient.Count(body, d.commitBytes, caller.Name())
 		defer counted.Release()
-		body.Stalled, watched.Body = d.dropStalledCommit, io.NopCloser(counted)
+		body.Stalled, watched.Body = counted.Stalled, io.NopCloser(counted)
 		return next(d, w, &watched, caller)
 	}
-}
-
-func (d *door) dropStalledCommit() error {
-	if d.commitBytes.Wanted() {
-		return errs.New(errs.Overloaded, "the commit had stalled while others waited for the gateway's memory; nothing was applied")
-	}
-	return nil
 }
 
 func (d *door) commit(ctx context.Context, r *varvepb.CommitRequest) (*varvepb.Outcome, error) {

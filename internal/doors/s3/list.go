@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/gateway"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -108,25 +110,25 @@ func (l *listing) count() int32 { return int32(len(l.entries) + len(l.folders)) 
 // markerSeparator is in no key, since none has an empty part.
 const markerSeparator = "//~"
 
-// next is where a listing that was cut short goes on. The older kinds have no token, so their marker is a key and then the version.
+// next is where a listing that was cut short goes on. The older kinds have no token, so their marker is a key, and then the
+// version and the namespace's ID.
 func (r *request) next(l *listing) *string {
-	switch {
-	case !l.last.More:
+	if !l.last.More {
 		return nil
-	case !names.IsMoving(r.ref):
-		return new(l.encode(l.last.After))
 	}
-	return new(l.encode(l.last.After + markerSeparator + strconv.FormatUint(l.last.At, 10)))
+	return new(l.encode(fmt.Sprintf("%s%s%d.%d", l.last.After, markerSeparator, l.last.At, gateway.Found(r.ctx).GetId())))
 }
 
-// parseMarker also takes a key alone, after which a listing of the newest version begins.
-func (r *request) parseMarker(marker string) *pb.Listing {
+// followMarker keeps the request to the marker's namespace. It also takes a key alone, after which a new listing begins.
+func (r *request) followMarker(marker string) *pb.Listing {
+	from, namespaceID := &pb.Listing{After: marker}, uint64(0)
 	if i := strings.LastIndex(marker, markerSeparator); i >= 0 {
-		if at, err := strconv.ParseUint(marker[i+len(markerSeparator):], 10, 64); err == nil {
-			return &pb.Listing{At: at, After: marker[:i]}
+		if _, err := fmt.Sscanf(marker[i+len(markerSeparator):], "%d.%d", &from.At, &namespaceID); err == nil {
+			from.After = marker[:i]
 		}
 	}
-	return &pb.Listing{After: marker}
+	r.keepTo(namespaceID)
+	return from
 }
 
 // owner is the namespace, since objects belong to no key.
@@ -159,7 +161,7 @@ func (r *request) listObjects() error {
 		return err
 	}
 	marker := r.query.Get("marker")
-	if err := r.fill(l, r.parseMarker(marker), false); err != nil {
+	if err := r.fill(l, r.followMarker(marker), false); err != nil {
 		return err
 	}
 	// Clients do not decode this listing's prefix.
@@ -175,13 +177,14 @@ func (r *request) listObjectsV2() error {
 		return err
 	}
 	startAfter, token := r.query.Get("start-after"), r.query.Get("continuation-token")
-	from := &pb.Listing{After: startAfter}
+	from, namespaceID := &pb.Listing{After: startAfter}, uint64(0)
 	if token != "" {
-		from, err = parseToken(token)
+		from, namespaceID, err = parseToken(token)
 	}
 	if err != nil {
 		return err
 	}
+	r.keepTo(namespaceID)
 	if err := r.fill(l, from, false); err != nil {
 		return err
 	}
@@ -197,18 +200,27 @@ func (r *request) listObjectsV2() error {
 		result.ContinuationToken = &token
 	}
 	if l.last.More {
-		result.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(strconv.FormatUint(l.last.At, 10) + "/" + l.last.After)))
+		next := fmt.Sprintf("%d.%d/%s", l.last.At, gateway.Found(r.ctx).GetId(), l.last.After)
+		result.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(next)))
 	}
 	return r.reply(result)
 }
 
-// parseToken reads the version that a listing began at, and its last key. So its pages never show part of a commit.
-func parseToken(token string) (*pb.Listing, error) {
+// parseToken reads the version that a listing began at, its namespace's ID, and its last key. So its pages never show part
+// of a commit, or go on in another bucket of the same name.
+func parseToken(token string) (_ *pb.Listing, namespaceID uint64, _ error) {
 	text, err := base64.RawURLEncoding.DecodeString(token)
-	version, after, _ := strings.Cut(string(text), "/")
+	began, after, _ := strings.Cut(string(text), "/")
+	version, id, _ := strings.Cut(began, ".")
 	at, versionErr := strconv.ParseUint(version, 10, 64)
-	if cmp.Or(err, versionErr) != nil {
-		return nil, invalidArgument("the continuation token is not one that was given out")
+	namespaceID, idErr := strconv.ParseUint(cmp.Or(id, "0"), 10, 64)
+	if cmp.Or(err, versionErr, idErr) != nil {
+		return nil, 0, invalidArgument("the continuation token is not one that was given out")
 	}
-	return &pb.Listing{At: at, After: after}, nil
+	return &pb.Listing{At: at, After: after}, namespaceID, nil
+}
+
+// keepTo has the rest of the request mean the namespace of that ID. With 0 it means whichever has the name.
+func (r *request) keepTo(namespaceID uint64) {
+	r.ctx = gateway.WithSame(r.ctx, &gateway.Same{IDs: map[string]uint64{r.namespace: namespaceID}})
 }

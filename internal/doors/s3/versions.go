@@ -115,7 +115,7 @@ func (r *request) listVersions() error {
 	if err != nil {
 		return err
 	}
-	from, id := r.parseMarker(r.query.Get("key-marker")), r.query.Get("version-id-marker")
+	from, id := r.followMarker(r.query.Get("key-marker")), r.query.Get("version-id-marker")
 	if id != "" {
 		if from.AfterVersion, err = parseVersionID(id); err != nil {
 			return err

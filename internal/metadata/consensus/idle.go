@@ -40,12 +40,13 @@ type idleness struct {
 // follower is what a leader knows of another member, beyond what Raft does.
 type follower struct {
 	silentTicks int
-	idle        bool   // it has agreed, in the present lull
-	bulkThrough uint64 // the last entry that was sent on the lane for bulk
-	fedThrough  uint64 // the last entry that it had, as a learner
+	idle        bool    // it has agreed, in the present lull
+	bulkThrough uint64  // the last entry that was sent on the lane for bulk
+	leastBehind *uint64 // as a learner, in entries, since its last snapshot
 	lap         lap
 	snapshot    outgoingSnapshot
 	report      report
+	absentAt    uint64 // the last tick at which it was
 
 	// The last large append: the index that it followed, and the tick until which it may be on its way.
 	largeAfter, largeUntil uint64
@@ -113,6 +114,7 @@ func (r *replica) isMajority(test func(ReplicaID) bool) bool {
 // begin is a replica's first step on the loop. Its nudge tells an idle leader that it is back, and a
 // founder that campaigns that there is one more to ask.
 func (r *replica) begin() {
+	r.recoverIfOvertaken()
 	r.wake()
 	r.nudge()
 	if r.inRecovery() {
@@ -163,6 +165,7 @@ func (r *replica) busy() bool { return len(r.waiting)+len(r.proposed) > 0 || r.r
 
 func (r *replica) tick(now time.Time) {
 	r.gathered.pace /= 2
+	r.tickLag()
 	r.expireProposed(now)
 	r.reads.expire(now)
 	if r.tickStanding(); r.barred.Load() {
@@ -243,7 +246,7 @@ func (r *replica) survey() (s survey) {
 		streaming := f.snapshot.cancel != nil
 		suspect := f.silentTicks > 2*heartbeatTicks && r.host.loop.peer(id.Peer()).suspect
 		if !streaming && (suspect || f.silentTicks > absentTicks) {
-			s.absent = append(s.absent, id)
+			s.absent, f.absentAt = append(s.absent, id), r.host.loop.ticks
 			return
 		}
 		s.restless = s.restless || !f.idle

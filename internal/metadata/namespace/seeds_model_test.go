@@ -108,8 +108,9 @@ type modelTxn struct {
 	waiting *pb.Command
 	// hopedMs is when its commit began to wait, or last saw packs mended.
 	hopedMs uint64
-	// whole says that its uploads were, just before the entry that is being judged.
-	whole bool
+	// whole says that its uploads were, just before the entry that is being judged, and readable that all which it would commit was.
+	// mayWait says that some pack could hold it up.
+	whole, readable, mayWait bool
 }
 
 // ending is how a transaction ended: with a version, or with the code that committing it gives from then on.
@@ -203,8 +204,6 @@ type planner struct {
 	// A spill's conditions on writes are about the head at its commit, not about the tree.
 	spill      bool
 	protection string
-	// inPieces says that a long transaction's recursive change was accepted before it was known to find nothing.
-	inPieces bool
 	// sources, if set, are what refs meant when the changes were sent.
 	sources map[string]files
 }
@@ -265,7 +264,7 @@ func (p planner) find(change *varvepb.Change, source files, from string, missing
 			found = append(found, path)
 		}
 	}
-	if len(found) == 0 && !missingOK && !p.inPieces {
+	if len(found) == 0 && !missingOK {
 		p.faults.add(errs.NotFound)
 		p.require(change.Path, change.IfVersion)
 	}

@@ -17,7 +17,21 @@ func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
 	if l.IntentsChecked && !l.ClaimsChecked {
 		l.ClaimsChecked = s.checkClaims(l, lease, b)
 	}
-	return l.ClaimsChecked && len(l.Stale) == 0
+	if done = l.ClaimsChecked && len(l.Stale) == 0; done && l.Recheck && len(l.Conflicts) == 0 {
+		l.Reset()
+		l.Lease, done = lease.Id, false
+	}
+	return done
+}
+
+// noteLate follows the writing of an intent, which may be nil, that the check will not come upon by itself.
+func (s step) noteLate(l *pb.StagedCommit, intent *pb.Intent) {
+	if s.stores.down > 0 || s.stores.anyReplaced || s.header.FaultyPacks > 0 {
+		s.packsOf(intent.GetFile(), func(pack *blockpb.Pack) bool {
+			l.Recheck = l.Recheck || beyondParity(pack, s.stores.missing)
+			return !l.Recheck
+		})
+	}
 }
 
 func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
@@ -84,13 +98,15 @@ func tally(l *pb.StagedCommit, sign int64, intent *pb.Intent, file *pb.File) {
 	}
 }
 
-// findDegraded notes an upload's packs that have lost a shard since they passed the gate (rule 3).
+// findDegraded notes an upload's packs that have lost a shard since they passed the gate (rule 3), and a copy's that cannot
+// be read (rule 4).
 func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
-	if !intent.Uploaded || s.stores.down == 0 && !s.stores.anyReplaced && s.header.FaultyPacks == 0 {
+	if s.stores.down == 0 && !s.stores.anyReplaced && s.header.FaultyPacks == 0 {
 		return
 	}
 	s.packsOf(intent.File, func(pack *blockpb.Pack) bool {
-		if !s.stores.whole(pack) && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
+		wanting := intent.Uploaded && !s.stores.whole(pack) || beyondParity(pack, s.stores.missing)
+		if wanting && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
 			l.Mend = append(l.Mend, pack.Id)
 		}
 		return len(l.Mend) < maxPacksToMend
@@ -164,6 +180,33 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 	if passed {
 		tally(l, 1, intent, after)
 	}
+}
+
+// bytesToMeet is the most that meetStagedCommit may write for a path.
+func (s step) bytesToMeet(path string) int {
+	l := s.header.StagedCommit
+	if l == nil {
+		return 0
+	}
+	intent, folded := s.intentAt(l.Lease, path), &pb.File{}
+	if intent != nil && l.Version != 0 {
+		s.rows.Get(textKey(tableFiles, path), folded)
+	}
+	return intent.SizeVT() + folded.SizeVT()
+}
+
+// meetsTooMuch reports whether one entry cannot meet the staged commit at all of some paths.
+func (s step) meetsTooMuch(paths iter.Seq[string]) bool {
+	if s.header.StagedCommit == nil {
+		return false
+	}
+	bytes := 0
+	for path := range paths {
+		if bytes += s.bytesToMeet(path); bytes > maxEntryBytes {
+			return true
+		}
+	}
+	return false
 }
 
 // claimsOver yields, in order, a transaction's claims on a path and on the folders that it lies in.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 const (
@@ -131,6 +133,17 @@ func (d *disk) attempt(name string, step func() error) error {
 	}
 }
 
+// patiently opens a file, and waits out a lack of file descriptors: a read or a write that fails stops replicas for good.
+func (d *disk) patiently(open func() (vfs.File, error)) (vfs.File, error) {
+	for {
+		f, err := open()
+		if !errs.OutOfFiles(err) || !d.opened.Load() || d.closing.Load() || d.failure() != nil {
+			return f, err
+		}
+		time.Sleep(retryPause)
+	}
+}
+
 // Create implements vfs.FS.
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if d.failure() != nil && !d.opened.Load() {
@@ -138,7 +151,7 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	}
 	f := &file{disk: d, name: name, background: category != vfs.WriteCategoryUnspecified}
 	err := d.attempt(name, func() (err error) {
-		f.File, err = d.FS.Create(name, category)
+		f.File, err = d.patiently(func() (vfs.File, error) { return d.FS.Create(name, category) })
 		return err
 	})
 	if err != nil && isTable(name) {
@@ -156,7 +169,7 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 
 // OpenDir implements vfs.FS.
 func (d *disk) OpenDir(name string) (vfs.File, error) {
-	dir, err := d.FS.OpenDir(name)
+	dir, err := d.patiently(func() (vfs.File, error) { return d.FS.OpenDir(name) })
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +182,24 @@ func (d *disk) Remove(name string) error {
 		return err
 	}
 	return d.FS.Remove(name)
+}
+
+// Rename and List come at the end of Pebble's opening, when a compaction may be under way. An opening that fails there
+// frees what that compaction uses, which ends the process. So Pebble is not told, and Open reports the failure.
+func (d *disk) Rename(from, to string) error {
+	if err := d.attempt(to, func() error { return d.FS.Rename(from, to) }); err != nil {
+		d.fail(fmt.Errorf("rename %s: %w", from, err))
+	}
+	return nil
+}
+
+// List implements vfs.FS. See Rename.
+func (d *disk) List(dir string) ([]string, error) {
+	names, err := d.FS.List(dir)
+	if err != nil {
+		d.fail(fmt.Errorf("list %s: %w", dir, err))
+	}
+	return names, nil
 }
 
 // Unwrap implements vfs.FS.
@@ -238,6 +269,15 @@ func (f *file) writeAll(p []byte) (written int, err error) {
 		return err
 	})
 	return written, err
+}
+
+// Close may be the first to report a write that failed.
+func (f *file) Close() error {
+	err := f.File.Close()
+	if isTable(f.name) {
+		return err
+	}
+	return f.settle("close", func() error { return err })
 }
 
 func (f *file) Sync() error { return f.sync(f.File.Sync) }

@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -21,6 +23,7 @@ type pending struct {
 	header
 	sums, data []byte
 	from       position // of the original, if this is a copy
+	makesRoom  bool
 	done       func(error)
 }
 
@@ -134,7 +137,11 @@ func (a *appender) sift(batch []*pending, batchBytes int) []*pending {
 	wanted := batch[:0]
 	for _, p := range batch {
 		var err error
-		if !p.isCopy() {
+		switch {
+		case p.isCopy():
+		case p.makesRoom && refusal != nil:
+			err = cmp.Or(a.checkNew(&f, p.name), a.disk.admitShards(batchBytes, true))
+		default:
 			err = cmp.Or(a.checkNew(&f, p.name), refusal)
 		}
 		if err != nil {
@@ -187,11 +194,18 @@ func (a *appender) write(batch []*pending) (int, error) {
 	if !onlyCopies {
 		a.tail.prepare()
 	}
-	if err := a.index.add(a.entries, a.tail.end, applyWritten); err != nil {
-		a.disk.fail(err) // a later checkpoint would pass these records by
-		return len(a.entries), err
+	// A copy looks its original up, for which a table may have to be opened.
+	err := a.index.add(a.entries, a.tail.end, applyWritten)
+	for transient(err) && a.index.fs.wait(time.After(roomPoll)) {
+		err = a.index.add(a.entries, a.tail.end, applyWritten)
 	}
-	return len(a.entries), nil
+	if errors.As(err, new(lookupError)) && unreadable(err) {
+		a.index.damaged(a.disk.suspect(err)) // The store must stop in any case, and this way it opens again if its disk works.
+	}
+	if err != nil {
+		a.disk.fail(err) // a later checkpoint would pass these records by
+	}
+	return len(a.entries), err
 }
 
 // applyWritten points a row to a record that has just been synced. A copy takes over the row of its original
