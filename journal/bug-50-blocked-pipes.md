@@ -13,3 +13,6 @@ Without that, `TestDevStartsAgainAfterNodesAreRemovedAndAdded` fails with "did n
 **Tests.** `TestATimeoutEndsACommandThatWaitsForAPipe`, `TestASignalEndsACommandWhoseOutputIsStalledAndDeniesNoWrite`.
 
 **Cost.** Output is copied once more. A command ends up to four seconds after its time-out if both its output and its errors are stalled.
+
+**Later.** A `--config` that was a pipe still made a command deaf to both, and `verify` opened it a second time. It is now read once, and in the same way as the others
+(`TestAConfigThatIsAPipeIsReadOnceAndNotWaitedForBeyondTheTimeout`).

@@ -35,6 +35,9 @@ type app struct {
 	// asNode, if set, makes the client's config: it is for the one command that needs the token, and no key.
 	asNode func() (client.Config, error)
 
+	// config is kept once it has been read, since its file may be a pipe.
+	config *client.Config
+
 	// stop is closed by a signal, or once the --timeout has passed. `cancel` releases its timer.
 	stop   <-chan struct{}
 	cancel func()
@@ -164,6 +167,11 @@ func (a *app) act(ctx context.Context, args []string, run action) error {
 	if a.asNode == nil && len(a.endpoints) == 0 && a.findConfigFile() == "" {
 		dev.Await(ctx, defaultDevDir())
 	}
+	config, err := unlessStopped(ctx, a.clientConfig)
+	if err != nil {
+		return err
+	}
+	a.config = &config
 	c, err := a.connect(a.retryFor)
 	if err != nil {
 		return err

@@ -16,6 +16,9 @@ import (
 
 // clientConfig is the config file, under the environment's key and the flags' endpoints.
 func (a *app) clientConfig() (config client.Config, err error) {
+	if a.config != nil {
+		return *a.config, nil
+	}
 	if a.asNode != nil {
 		return a.asNode()
 	}

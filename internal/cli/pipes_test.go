@@ -162,3 +162,20 @@ func TestATransactionLastsWhileACommandUsesIt(t *testing.T) {
 		t.Errorf("after diffs from it: %v", err)
 	}
 }
+
+func TestAConfigThatIsAPipeIsReadOnceAndNotWaitedForBeyondTheTimeout(t *testing.T) {
+	s := newShell(t)
+	s.put("d/a", "1")
+	config, err := os.ReadFile(s.config)
+	must(t, err)
+	s.config = newFIFO(t)
+	if status := s.start(t.Context(), nil, io.Discard, io.Discard, "ls", "varve://tiles", "--timeout", "1s")(); status != 5 {
+		t.Errorf("with no writer it gave exit %d, where -1 is no end", status)
+	}
+	s.config = newFIFO(t)
+	wait := s.start(t.Context(), nil, io.Discard, io.Discard, "verify", "varve://tiles/d/")
+	must(t, os.WriteFile(s.config, config, 0))
+	if status := wait(); status != 0 {
+		t.Errorf("with one it gave exit %d, where -1 is no end", status)
+	}
+}
