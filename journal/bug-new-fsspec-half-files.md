@@ -12,10 +12,16 @@
 **Fix.** `close` looks whether an exception is being handled that was not when the file was opened. If so it publishes nothing, and raises that exception again, so that nobody takes the file for saved.
 `fs.open` puts its wrappers on itself, and discards the file if that fails. A file that is only dropped is published just if its last write was made while all was well, and otherwise warns.
 
-**What is left.** A file that is never closed, and is dropped after its exception was caught, looks just like `json.dump(x, fs.open(p, "w"))`, and is published. To discard both was considered.
-That would also lose the compressed files of `fsspec.open(…).open()` which were closed properly, since fsspec leaves those to the collector too.
-`simplecache::` uploads with an ordinary `put`, which cannot be told from a job's own in a handler.
-`TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows both, as expected failures.
+To raise it again was not enough for `GeneratorExit`, `StopIteration` and `sys.exit(0)`, which pass for success: a coroutine that closed its file in a `finally` lost it in silence. Those now become `Invalid`.
+
+Two exceptions are never passed on to the library, and it finds them on the stack (`_unwinding.py`, `test_unwinding.py`):
+
+- A file that is never closed is held by the frames that failed, and is dropped as the handler ends. One that is dropped by that very instruction is discarded.
+- `simplecache::` uploads with an ordinary `put`. That is refused, and the cached half removed, if it is the cache that calls while an exception is ending a `with` block, unless the file's own block has ended well.
+
+**What is left.** A file that is never closed, and outlives the handler, makes just the calls that it would have made without the exception, and is published. To discard every dropped file would lose
+`json.dump(x, fs.open(p, "w"))`, and also files that were closed properly behind `gzip.open` or `fsspec.open(…).open()`, which leave ours to the collector.
+`TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows it, as an expected failure. A cached file that is closed by hand in a handler or a `finally` is published, as it was asked to be.
 
 **Tests.** In `python/tests/test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on.
 

@@ -18,7 +18,5 @@ func TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear(t *test
 		t.Fatalf("%v\n%s", err, &said)
 	}
 	knownbug.Expect(t, "fsspec-dropped-file", strings.Contains(string(published), "dropped half\n"),
-		"a file that is never closed, and is dropped after its exception was caught, is published in part")
-	knownbug.Expect(t, "fsspec-simplecache", strings.Contains(string(published), "cached half\n"),
-		"simplecache:: uploads the part that was written before an exception")
+		"a file that is never closed, and outlives the handler of the exception that cut it short, is published in part")
 }

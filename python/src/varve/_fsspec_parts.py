@@ -18,6 +18,7 @@ import fsspec.transaction
 
 from ._publish import commit_options
 from ._sources import SPOOL_BYTES
+from ._unwinding import check_noticeable, releases_exception
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
@@ -104,9 +105,12 @@ class FileToWrite(io.BufferedIOBase):
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         return self._spool.seek(offset, whence)
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, kind: type[BaseException] | None, exception: BaseException | None, _: object) -> None:
         if kind is None:
             self._close()
+        elif not self.closed:
+            self.discard()
+            check_noticeable(exception, self.path)
         else:
             self.discard()
 
@@ -123,7 +127,7 @@ class FileToWrite(io.BufferedIOBase):
             return
         if self._pid != os.getpid():  # A forked child must not publish its parent's half.
             self.discard()
-        elif dropped is self and not self._sound or self._exception():
+        elif dropped is self and not self._sound or self._exception() or releases_exception():
             self._give_up()
 
     def _exception(self) -> BaseException | None:
@@ -137,6 +141,7 @@ class FileToWrite(io.BufferedIOBase):
     def close(self) -> None:
         if not self.closed and (exception := self._exception()) is not None:
             self.discard()
+            check_noticeable(exception, self.path)
             # From a `with` block it goes on as it would have. One who closes the file in a handler must not think it saved.
             raise exception
         self._close()

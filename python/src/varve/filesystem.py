@@ -23,6 +23,7 @@ from fsspec.implementations.local import make_path_posix
 from ._downloads import Wanted, download
 from ._fsspec_parts import Compressed, FileSystemTransaction, FileToRead, FileToWrite, describe, folder
 from ._trees import check_folder, entered
+from ._unwinding import check_noticeable, exception_behind_cache
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
 from .client import Client
@@ -169,6 +170,10 @@ class VarveFileSystem(AbstractFileSystem):
 
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
         os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
+        if (exception := exception_behind_cache()) is not None:
+            os.remove(lpath)  # Or the cache would serve it as the file.
+            check_noticeable(exception, rpath)
+            raise exception
         if not os.path.isdir(lpath):
             self.pipe_file(rpath, Path(lpath), mode, callback, **options)
 

@@ -1,0 +1,133 @@
+"""Exceptions that cut a file short, and that nobody tells the library of."""
+
+import gc
+import gzip
+import json
+from contextlib import ExitStack, suppress
+
+import fsspec
+import pandas
+import pytest
+
+import varve
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*was not published", "ignore::pytest.PytestUnraisableExceptionWarning")
+
+
+def leave_open(path, mode, **options):
+    file = fsspec.filesystem("varve").open(path, mode, **options)
+    file.write(b"half" if "b" in mode else "half")
+    raise ZeroDivisionError
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_file_that_goes_with_the_exception_of_its_writer_is_not_published(client, ns, mode, compression):
+    with suppress(ZeroDivisionError):
+        leave_open(f"{ns}/suppressed", mode, compression=compression)
+    try:
+        leave_open(f"{ns}/named", mode, compression=compression)
+    except ZeroDivisionError as error:
+        assert not error.args
+    try:  # noqa: SIM105
+        json.dump(["half", object()], fsspec.filesystem("varve").open(f"{ns}/unnamed", "w", compression=compression))
+    except TypeError:
+        pass
+    gc.collect()
+    assert [file.path for file in client.ls(ns)] == []
+
+
+def test_a_file_that_is_only_dropped_is_still_published(client, ns):
+    fs = fsspec.filesystem("varve")
+
+    def save():
+        file = fs.open(f"{ns}/returned", "wb")
+        file.write(b"1")
+
+    json.dump(1, fs.open(f"{ns}/argument", "w"))
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        json.dump(1, fs.open(f"{ns}/handler", "w"))
+        save()
+    with gzip.open(fs.open(f"{ns}/wrapped", "wb"), "wb") as file:
+        file.write(b"1")
+    del file
+    assert [file.path for file in client.ls(ns)] == ["argument", "handler", "returned", "wrapped"]
+
+
+CACHED = {
+    "fsspec.open": lambda url: fsspec.open(url, "wb"),
+    "compressed": lambda url: fsspec.open(url, "wb", compression="gzip"),
+    "by hand": lambda url: fsspec.open(url, "wb").open(),
+    "several": lambda url: fsspec.open_files([url], "wb"),
+    "in an ExitStack": lambda url: stacked(fsspec.open(url, "wb")),
+}
+
+
+class stacked(ExitStack):
+    def __init__(self, inner):
+        super().__init__()
+        self.inner = inner
+
+    def __enter__(self):
+        return self.enter_context(self.inner)
+
+
+def write(opened, content):
+    (opened[0] if isinstance(opened, list) else opened).write(content)
+
+
+@pytest.mark.parametrize("writer", CACHED)
+def test_a_cache_uploads_no_file_whose_block_has_failed(client, ns, writer):
+    client.put(f"{ns}/a", b"whole")
+    with pytest.raises(ZeroDivisionError), CACHED[writer](f"simplecache::varve://{ns}/a") as opened:
+        write(opened, b"half")
+        raise ZeroDivisionError
+    del opened
+    gc.collect()
+    with fsspec.open(f"simplecache::varve://{ns}/a") as file:
+        assert (client.namespace(ns).head, file.read()) == (1, b"whole")
+
+
+def test_a_cache_uploads_what_is_written_because_of_an_exception(client, ns):
+    class Reporting:
+        def __enter__(self):
+            pass
+
+        def __exit__(self, *_):
+            with fsspec.open(f"simplecache::varve://{ns}/exit", "w") as file:
+                file.write("whole")
+
+    try:
+        with Reporting():
+            raise ZeroDivisionError
+    except ZeroDivisionError:
+        pandas.DataFrame([1]).to_csv(f"simplecache::varve://{ns}/handler")
+    assert [file.path for file in client.ls(ns)] == ["exit", "handler"]
+
+
+@pytest.mark.parametrize("ending", [GeneratorExit(), StopIteration(), SystemExit(0), SystemExit()], ids=repr)
+@pytest.mark.parametrize("through", ["", "simplecache::"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_file_is_not_discarded_in_silence_for_an_exception_that_passes_for_success(client, ns, mode, through, ending):
+    with pytest.raises(varve.Invalid, match="was not published"), fsspec.open(f"{through}varve://{ns}/a", mode):
+        raise ending
+    with pytest.raises(varve.Invalid, match="was not published"), fsspec.filesystem("varve").open(f"{ns}/b", mode):
+        raise ending
+    assert client.namespace(ns).head == 0
+
+
+def test_a_coroutine_that_closes_its_file_at_the_end_is_told_that_nothing_was_saved(ns):
+    def sink():
+        file = fsspec.filesystem("varve").open(f"{ns}/a", "wb")
+        try:
+            while True:
+                file.write((yield))
+        finally:
+            file.close()
+
+    next(writer := sink())
+    writer.send(b"all")
+    with pytest.raises(varve.Invalid, match="was not published"):
+        writer.close()
