@@ -5,6 +5,7 @@ import (
 	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -25,7 +26,7 @@ func TestARequestGetsWhatItAsksForOrAnError(t *testing.T) {
 		"expired": aListingEndsWithItsVersion, "older": olderListingsAreOfOneVersion, "odd-keys": noListingShowsAnotherKey,
 		"blank": noEmptyConditionIsDropped, "framed": chunksAreNotStoredWithTheirLines, "churning": aRetainedVersionIsFoundWhileOthersExpire,
 		"prefixed": anOldSignatureOpensNoListing, "forged": anOldSignatureOpensNoOtherObject, "typed": aSignedHeaderCannotBeOverridden,
-		"succeeded": noListingGoesOnInASuccessor,
+		"succeeded": noListingGoesOnInASuccessor, "summed": noChecksumIsDropped, "unmeasured": aPutWithoutALengthEmptiesNothing,
 	})
 }
 
@@ -102,6 +103,33 @@ func noEmptyConditionIsDropped(u user, c *harness.Cluster) {
 	}
 	if head(u.t, c, "blank") != 1 {
 		u.t.Error("something was applied")
+	}
+}
+
+func noChecksumIsDropped(u user, _ *harness.Cluster) {
+	const header, ofX, wrong = "X-Amz-Checksum-Crc32", "jNwWgw==", "AAAAAA=="
+	upload := "/summed/a?uploadId=" + u.ok("POST /summed/a?uploads", nil, "X-Amz-Checksum-Algorithm", "CRC32", "X-Amz-Checksum-Type", "FULL_OBJECT").text("UploadId")
+	etag := u.ok("PUT "+upload+"&partNumber=1", []byte("x")).header.Get("Etag")
+	document := []byte("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + etag + "</ETag></Part></CompleteMultipartUpload>")
+	for range 2 {
+		u.want("BadDigest", "POST "+upload, document, header, wrong)
+		u.ok("POST "+upload, document, header, ofX)
+	}
+	u.want("InvalidArgument", "PUT /summed/b", nil, "X-Amz-Copy-Source", "summed/a", header, wrong)
+	u.want("InvalidArgument", "PUT /summed/b", nil, header, "")
+}
+
+func aPutWithoutALengthEmptiesNothing(u user, c *harness.Cluster) {
+	u.endpoint = "http://" + c.Nodes()[0].Address()
+	r := u.signed("PUT /unmeasured/a", nil, "X-Amz-Content-Sha256", unsignedPayload)
+	conn, err := net.Dial("tcp", r.URL.Host)
+	must(u.t, err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "PUT /unmeasured/a HTTP/1.1\r\nHost: %s\r\nConnection: close\r\n", r.URL.Host)
+	must(u.t, r.Header.Write(conn))
+	fmt.Fprint(conn, "\r\n")
+	if a := await(conn); a.status != http.StatusLengthRequired {
+		u.t.Errorf("got %v", a)
 	}
 }
 

@@ -65,6 +65,9 @@ func newBody(from io.Reader, size int64, contentMD5, algorithm, checksum string)
 
 // openBody returns the request's own. Its checksum is by the given algorithm, if the request names none.
 func (r *request) openBody(algorithm string) (*body, error) {
+	if r.Method == http.MethodPut && r.key != "" && r.ProtoMajor == 1 && r.ContentLength == 0 && r.Header["Content-Length"] == nil {
+		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength) // Whatever follows it would be left out of the object.
+	}
 	from, size, err := r.payload()
 	if err != nil {
 		return nil, err

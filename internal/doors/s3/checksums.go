@@ -14,6 +14,12 @@ import (
 
 func hashType(algorithm string) utils.HashType { return utils.HashType(strings.ToLower(algorithm)) }
 
+// isChecksum tells a header that gives a checksum from those that say which is wanted.
+func isChecksum(header string) bool {
+	name, found := strings.CutPrefix(header, checksumPrefix)
+	return found && name != "Algorithm" && name != "Type" && name != "Mode"
+}
+
 // givenChecksum returns the checksum among the request's headers. It may name an algorithm and give no value.
 func (r *request) givenChecksum() (algorithm, checksum string, err error) {
 	given, err := utils.ParseCalculatedChecksumHeaders(r.view)

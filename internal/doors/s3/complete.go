@@ -72,6 +72,9 @@ func (r *request) replyIfCompleted(named []namedPart, failure error) error {
 	case done == nil || done.Object.Etag != etagOfParts(named):
 		return failure
 	}
+	if err := r.checkWholeSum(page.Completed.Object); err != nil {
+		return err
+	}
 	r.setVersionID(headerVersionID, page.Completed.Version)
 	return r.replyCompleted(page.Completed.Object)
 }
@@ -156,14 +159,19 @@ func (r *request) assemble(named []namedPart) (*pb.Change, error) {
 
 // checkWhole holds the object against the size and the checksum that the client expects.
 func (r *request) checkWhole(o *pb.Object, size uint64) error {
+	if expected := r.Header.Get("X-Amz-Mp-Object-Size"); expected != "" && expected != strconv.FormatUint(size, 10) {
+		return invalidArgument("the parts have %d bytes, and not %.20s", size, expected)
+	}
+	return r.checkWholeSum(o)
+}
+
+func (r *request) checkWholeSum(o *pb.Object) error {
 	algorithm, checksum, err := r.givenChecksum()
 	sum, _, _ := strings.Cut(o.Checksum, "-")
-	expected, kind := r.Header.Get("X-Amz-Mp-Object-Size"), r.Header.Get(checksumPrefix+"Type")
+	kind := r.Header.Get(checksumPrefix + "Type")
 	switch {
 	case err != nil:
 		return err
-	case expected != "" && expected != strconv.FormatUint(size, 10):
-		return invalidArgument("the parts have %d bytes, and not %.20s", size, expected)
 	case kind != "" && kind != checksumType(o):
 		return s3err.GetChecksumTypeMismatchOnMpErr(types.ChecksumType(checksumType(o)))
 	case checksum != "" && algorithm != o.ChecksumAlgorithm:

@@ -128,6 +128,8 @@ func (r *request) checkSupported(op *operation) error {
 		case len(values) > 1 && (name == "Content-Type" || name == "Content-Md5" || strings.HasPrefix(name, checksumPrefix)):
 			// One would be checked, against a signature or a body, and another would be kept or dropped.
 			return invalidArgument("%.80s must be given once", name)
+		case isChecksum(name) && (values[0] == "" || r.Header[headerCopySource] != nil):
+			return invalidArgument("%.80s would not be checked, since it is empty or this is a copy", name)
 		case name == "Content-Range":
 			return notImplemented("writing a part of an object")
 		case !strings.HasPrefix(name, amzPrefix) || strings.HasPrefix(name, metadataPrefix) || strings.HasPrefix(name, checksumPrefix):
