@@ -28,8 +28,12 @@ func describeFormats(f *fleetpb.Formats) string { return fmt.Sprintf("%d.%d", f.
 func Formats() string { return describeFormats(ownFormats()) }
 
 // checkFormats comes before any part is opened, since a part may take a format that it does not know for damage, and mend it.
-// A record that is missing or damaged is written anew: to refuse would cost a node for the sake of a few bytes.
+// The first builds recorded no formats, and are known by their other records. In any other directory a record that is missing or damaged
+// is written anew: to refuse would cost a node for the sake of a few bytes.
 func checkFormats(c Config) error {
+	if membership.HasOlderRecords(c.FS, c.Dir) {
+		return errs.New(errs.Invalid, "%s holds data of an older format, and this build opens only %s; nothing was changed. Run the build that wrote it", c.Dir, Formats())
+	}
 	found, own := &fleetpb.Formats{}, ownFormats()
 	switch err := membership.LoadRecord(c.FS, c.Dir, formatsFile, found); {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, membership.ErrChecksum):

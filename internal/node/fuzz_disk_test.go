@@ -45,7 +45,7 @@ func FuzzNodeDirectories(f *testing.F) {
 			check(t, m.UnmarshalVT(files[file][1:len(files[file])-4]))
 			fuzztest.Edit(s, m)
 			t.Log(file, m)
-			files[file] = record(fuzztest.Encode(m))
+			files[file] = record(files[file][0], fuzztest.Encode(m))
 		}
 		y, wait := &yard{}, 500*time.Millisecond
 		if len(edits)+len(damage) == 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -37,8 +38,8 @@ func crc32c(sum uint32, data []byte) uint32 {
 }
 
 // record is how a greeting and a small file are framed.
-func record(encoded []byte) []byte {
-	framed := append([]byte{1}, encoded...)
+func record(format byte, encoded []byte) []byte {
+	framed := append([]byte{format}, encoded...)
 	return binary.BigEndian.AppendUint32(framed, crc32c(0, framed))
 }
 
@@ -133,7 +134,7 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindReplicas, message: &clusterpb.LoadReport{Surge: true, Rates: []*clusterpb.Rate{{Namespace: s.ns.Id, PerSecond: 5000}}}},
 		{kind: transport.KindFleet, message: &metapb.Request{}},
 		{path: membership.GreetPath, reach: governs, message: &membershippb.Greeting{ClusterId: s.m.ClusterID(), Caller: &membershippb.Whereabouts{Node: 2}}},
-		{path: membership.JoinPath, reach: governs, message: &membershippb.Application{ClusterId: s.m.ClusterID(), Join: &clusterpb.Join{Node: newcomer}}},
+		{path: membership.JoinPath, reach: governs, message: &membershippb.Application{ClusterId: s.m.ClusterID(), Formats: node.Formats(), Join: &clusterpb.Join{Node: newcomer}}},
 	}...)
 }
 
@@ -201,7 +202,7 @@ func FuzzPeerRequests(f *testing.F) {
 				s.net.Send(transport.Peer{Node: 1}, transport.Calls, r.kind, transport.Raw(encoded))
 			}
 			if r.path != "" {
-				post, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+y.ports["n1:1"]+r.path, bytes.NewReader(record(encoded)))
+				post, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+y.ports["n1:1"]+r.path, bytes.NewReader(record(1, encoded)))
 				response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(post)
 				y.checkCalm(t)
 				check(t, err)

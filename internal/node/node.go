@@ -139,7 +139,7 @@ func (n *node) introduce(identity *membershippb.Identity, address string) (err e
 	n.record.Cores = uint32(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 	n.members = membership.Config{
 		FS: n.FS, Dir: n.Dir, Address: address, Join: n.Join, DownAfter: n.DownAfter, RepairAfter: n.RepairAfter, Dial: n.Dial, Log: n.Log,
-		Cores: n.record.Cores,
+		Cores: n.record.Cores, Formats: Formats(),
 	}
 	return cluster.CheckNode(n.record)
 }

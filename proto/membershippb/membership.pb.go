@@ -262,7 +262,9 @@ type Standing struct {
 	// The node leads the root group, and wants no change to its voters.
 	LeadsSettledRoot bool `protobuf:"varint,9,opt,name=leads_settled_root,json=leadsSettledRoot,proto3" json:"leads_settled_root,omitempty"`
 	// From a blank node: the name that it wants.
-	Name          string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
+	// From a member: what its build stores and sends.
+	Formats       string `protobuf:"bytes,115,opt,name=formats,proto3" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *Standing) GetName() string {
 	return ""
 }
 
+func (x *Standing) GetFormats() string {
+	if x != nil {
+		return x.Formats
+	}
+	return ""
+}
+
 type Whereabouts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -429,9 +438,11 @@ func (x *Whereabouts) GetAddress() string {
 
 // Application asks a member to take a join to the root.
 type Application struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Join          *clusterpb.Join        `protobuf:"bytes,2,opt,name=join,proto3" json:"join,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Join      *clusterpb.Join        `protobuf:"bytes,2,opt,name=join,proto3" json:"join,omitempty"`
+	// What the newcomer's build stores and sends.
+	Formats       string `protobuf:"bytes,115,opt,name=formats,proto3" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +489,13 @@ func (x *Application) GetJoin() *clusterpb.Join {
 		return x.Join
 	}
 	return nil
+}
+
+func (x *Application) GetFormats() string {
+	if x != nil {
+		return x.Formats
+	}
+	return ""
 }
 
 // Admission answers an application.
@@ -713,7 +731,7 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x125\n" +
-	"\x06caller\x18\x04 \x01(\v2\x1d.varve.membership.WhereaboutsR\x06caller\"\xd1\x02\n" +
+	"\x06caller\x18\x04 \x01(\v2\x1d.varve.membership.WhereaboutsR\x06caller\"\xeb\x02\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -726,15 +744,17 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bnodes_up\x18\b \x01(\rR\anodesUp\x12,\n" +
 	"\x12leads_settled_root\x18\t \x01(\bR\x10leadsSettledRoot\x12\x12\n" +
-	"\x04name\x18\x14 \x01(\tR\x04name\"]\n" +
+	"\x04name\x18\x14 \x01(\tR\x04name\x12\x18\n" +
+	"\aformats\x18s \x01(\tR\aformats\"]\n" +
 	"\vWhereabouts\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"U\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"o\n" +
 	"\vApplication\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12'\n" +
-	"\x04join\x18\x02 \x01(\v2\x13.varve.cluster.JoinR\x04join\"\\\n" +
+	"\x04join\x18\x02 \x01(\v2\x13.varve.cluster.JoinR\x04join\x12\x18\n" +
+	"\aformats\x18s \x01(\tR\aformats\"\\\n" +
 	"\tAdmission\x12'\n" +
 	"\x04disk\x18\x01 \x01(\v2\x13.varve.cluster.DiskR\x04disk\x12&\n" +
 	"\x03map\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x03map\"H\n" +

@@ -46,6 +46,18 @@ func LoadIdentity(files vfs.FS, dir string) (*membershippb.Identity, error) {
 	return identity, nil
 }
 
+// HasOlderRecords reports whether a folder was written by a build that recorded no formats. It changes nothing.
+func HasOlderRecords(files vfs.FS, dir string) bool {
+	for name, record := range map[string]message{
+		identityFile: &membershippb.Identity{}, spareIdentityFile: &membershippb.Identity{}, mapFile: &clusterpb.Delta{},
+	} {
+		if errors.Is(LoadRecord(files, dir, name, record), ErrOlderFormat) {
+			return true
+		}
+	}
+	return false
+}
+
 // SaveIdentity replaces the identity in a folder, atomically and durably. Nothing is done on its strength until
 // both copies are written, so after a crash between the two either may be believed.
 func SaveIdentity(files vfs.FS, dir string, identity *membershippb.Identity) error {

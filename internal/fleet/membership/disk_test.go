@@ -29,14 +29,14 @@ func TestASavedIdentityOutlivesALossOfPower(t *testing.T) {
 
 func TestAnyFlippedOrMissingByteOfARecordIsNoticed(t *testing.T) {
 	var whole bytes.Buffer
-	if err := writeRecord(&whole, NewIdentity()); err != nil {
+	if err := writeRecord(&whole, fileFormat, NewIdentity()); err != nil {
 		t.Fatal(err)
 	}
 	for i := range whole.Len() {
 		flipped := bytes.Clone(whole.Bytes())
 		flipped[i] ^= 1
 		for _, record := range [][]byte{flipped, whole.Bytes()[:i]} {
-			if readRecord(bytes.NewReader(record), &membershippb.Identity{}) == nil {
+			if readRecord(bytes.NewReader(record), fileFormat, &membershippb.Identity{}) == nil {
 				t.Fatalf("damage at byte %d was not noticed", i)
 			}
 		}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -35,7 +36,7 @@ func (m *Member) standing(greeting *membershippb.Greeting) *membershippb.Standin
 	current := m.Maps.Map()
 	_, leads := m.rootStatus()
 	standing := &membershippb.Standing{
-		ClusterId: m.Identity.ClusterId, DiskId: m.Identity.DiskId, Epoch: current.Epoch(),
+		ClusterId: m.Identity.ClusterId, DiskId: m.Identity.DiskId, Epoch: current.Epoch(), Formats: m.Formats,
 		NameEpoch:        current.NodeNamed(greeting.Name).GetEpoch(),
 		LeadsSettledRoot: leads && m.RootSettled(),
 	}
@@ -61,6 +62,9 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 	if application.ClusterId != m.Identity.ClusterId || application.Join == nil {
 		return nil, errs.New(errs.Unavailable, "the node at %s is of cluster %s", m.Address, m.Identity.ClusterId)
 	}
+	if err := checkFormats(m.Address, m.Formats, application.Formats); err != nil {
+		return nil, err
+	}
 	select {
 	case m.applications <- struct{}{}:
 		defer func() { <-m.applications }()
@@ -76,6 +80,17 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 		return nil, errs.New(errs.Unavailable, "the join has not reached the map at %s yet", m.Address)
 	}
 	return &membershippb.Admission{Disk: result.Disk, Map: current.Since(0)}, nil
+}
+
+// checkFormats is asked at both ends of a join, since the other may be a build that does not ask. A directory opens only
+// in the format that it joined with, so no two members ever differ.
+func checkFormats(address, member, newcomer string) error {
+	if member == newcomer {
+		return nil
+	}
+	const unnamed = "one from before formats had numbers"
+	return errs.New(errs.Invalid, "the cluster at %s has another data format (%.40s) than the node that would join it (%.40s); run the cluster's build",
+		address, cmp.Or(member, unnamed), cmp.Or(newcomer, unnamed))
 }
 
 // seek greets other nodes by address for as long as links cannot do the job. It also does so at each start,

@@ -70,7 +70,7 @@ func (g *Greeter) call(ctx context.Context, timeout time.Duration, address, path
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var body bytes.Buffer
-	if err := writeRecord(&body, request); err != nil {
+	if err := writeRecord(&body, wireFormat, request); err != nil {
 		return err
 	}
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+path, &body)
@@ -83,8 +83,8 @@ func (g *Greeter) call(ctx context.Context, timeout time.Duration, address, path
 	}
 	switch refusal := new(errs.Error); {
 	case reply.StatusCode == http.StatusOK:
-		err = readRecord(reply.Body, response)
-	case reply.StatusCode == statusRefused && readRecord(reply.Body, refusal) == nil:
+		err = readRecord(reply.Body, wireFormat, response)
+	case reply.StatusCode == statusRefused && readRecord(reply.Body, wireFormat, refusal) == nil:
 		err = refusal
 	case reply.StatusCode == http.StatusForbidden:
 		err = errs.New(errs.Denied, "it lets in only those who hold the cluster's token; give --token-file")
@@ -97,7 +97,7 @@ func (g *Greeter) call(ctx context.Context, timeout time.Duration, address, path
 // answer reads a request into `request`, and replies with what `handle` makes of it.
 func answer(w http.ResponseWriter, r *http.Request, request message, handle func() (message, error)) {
 	var response message
-	err := readRecord(http.MaxBytesReader(w, r.Body, maxRequestBytes), request)
+	err := readRecord(http.MaxBytesReader(w, r.Body, maxRequestBytes), wireFormat, request)
 	if err != nil {
 		err = errs.New(errs.Invalid, "unreadable request: %v", err)
 	} else {
@@ -107,5 +107,5 @@ func answer(w http.ResponseWriter, r *http.Request, request message, handle func
 		w.WriteHeader(statusRefused)
 		response = errs.From(err, errs.Unavailable)
 	}
-	_ = writeRecord(w, response) // A caller that has gone asks again.
+	_ = writeRecord(w, wireFormat, response) // A caller that has gone asks again.
 }

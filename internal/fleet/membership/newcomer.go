@@ -163,8 +163,12 @@ func (n *Newcomer) tryJoin(ctx context.Context) error {
 		if standing.Epoch == 0 {
 			continue // It is still starting, or has lost its map.
 		}
+		if err := checkFormats(address, standing.Formats, n.config.Formats); err != nil {
+			return err
+		}
 		application := &membershippb.Application{
 			ClusterId: standing.ClusterId,
+			Formats:   n.config.Formats,
 			Join:      &clusterpb.Join{Node: node, SeenEpoch: standing.NameEpoch, FormerIncarnation: former.GetNode().GetIncarnation()},
 		}
 		admission := &membershippb.Admission{}

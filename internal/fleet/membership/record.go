@@ -12,13 +12,18 @@ import (
 
 // A record is a format byte, a message, and the CRC32C of both. Files and the bodies of greetings are records.
 const (
-	recordFormat   = 1
+	// Builds that recorded no formats wrote their files in wireFormat too. So they refuse a later build's directory, and theirs can be told.
+	fileFormat     = 2
+	wireFormat     = 1
 	checksumBytes  = 4
 	maxRecordBytes = 32 << 20
 )
 
 // ErrChecksum tells a damaged record from one that could not be read at all.
 var ErrChecksum = errors.New("the record fails its checksum")
+
+// ErrOlderFormat is for a sound record of an earlier build's.
+var ErrOlderFormat = errors.New("it is of an older format")
 
 type message interface {
 	MarshalVT() ([]byte, error)
@@ -27,17 +32,17 @@ type message interface {
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
 
-func writeRecord(w io.Writer, m message) error {
+func writeRecord(w io.Writer, format byte, m message) error {
 	encoded, err := m.MarshalVT()
 	if err != nil {
 		return err
 	}
-	record := append([]byte{recordFormat}, encoded...)
+	record := append([]byte{format}, encoded...)
 	_, err = w.Write(binary.BigEndian.AppendUint32(record, checksum(record)))
 	return err
 }
 
-func readRecord(r io.Reader, m message) error {
+func readRecord(r io.Reader, format byte, m message) error {
 	record, err := io.ReadAll(io.LimitReader(r, maxRecordBytes))
 	if err != nil {
 		return err
@@ -47,8 +52,11 @@ func readRecord(r io.Reader, m message) error {
 	if end < 1 || record[0] == 0xff || checksum(record[:end]) != binary.BigEndian.Uint32(record[end:]) {
 		return ErrChecksum
 	}
-	if record[0] != recordFormat {
-		return fmt.Errorf("the record has format %d, and this program reads only format %d", record[0], recordFormat)
+	if record[0] < format {
+		return ErrOlderFormat
+	}
+	if record[0] != format {
+		return fmt.Errorf("the record has format %d, and this program reads only format %d", record[0], format)
 	}
 	return m.UnmarshalVT(record[1:end])
 }
@@ -60,7 +68,7 @@ func SaveRecord(fs vfs.FS, dir, name string, m message) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeRecord(file, m), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeRecord(file, fileFormat, m), file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	if err := fs.Rename(path+".new", path); err != nil {
@@ -80,7 +88,7 @@ func LoadRecord(fs vfs.FS, dir, name string, m message) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(readRecord(file, m), file.Close()); err != nil {
+	if err := errors.Join(readRecord(file, fileFormat, m), file.Close()); err != nil {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	return nil
