@@ -171,7 +171,7 @@ func (g *Gateway) lookupFresh(ctx context.Context, name string) (*clusterpb.Name
 		return nil, err
 	}
 	if ns := g.maps.Map().Namespace(name); ns != nil {
-		return ns, nil
+		return ns, meta.Permitted(ctx)
 	}
 	return nil, errs.New(errs.NotFound, "there is no namespace %q", name)
 }

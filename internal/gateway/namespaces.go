@@ -47,6 +47,9 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	if err != nil {
 		return nil, err
 	}
+	if err := meta.Permitted(ctx); err != nil {
+		return nil, err
+	}
 	before := g.maps.Map().Epoch()
 	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas}
 	if _, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}); err != nil {

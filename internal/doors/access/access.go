@@ -11,12 +11,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -51,7 +53,7 @@ type Guard struct {
 
 // New returns a guard. Without an authority it is open.
 func New(authority *trust.Authority, maps *cluster.Cache, root RootGroup) *Guard {
-	return &Guard{authority: authority, maps: maps, root: root, news: news{root: root}}
+	return &Guard{authority: authority, maps: maps, root: root, news: news{root: root, started: time.Now()}}
 }
 
 // Open reports whether the node runs without a token. There are then no secrets to check, and everyone may do anything.
@@ -122,6 +124,11 @@ func (c Caller) Anonymous() bool { return !c.guard.Open() && c.accessKey == clus
 
 // Context returns the context to give to the gateway, which records who commits.
 func (c Caller) Context(ctx context.Context) context.Context { return gateway.WithCaller(ctx, c.name) }
+
+// While returns the context for an order that the root must be asked about. It is obeyed only if `allowed` still passes then.
+func While(ctx context.Context, allowed func() error) context.Context {
+	return meta.WithPermit(ctx, allowed)
+}
 
 // Has reports whether the caller's own key has a right, by what this node knows now.
 func (c Caller) Has(right Right, namespace string) bool {

@@ -100,7 +100,7 @@ func (g *Guard) SetPublic(ctx context.Context, r *varvepb.SetPublicRequest) (*va
 
 // ListKeys reads the root's keys.
 func (g *Guard) ListKeys(ctx context.Context, _ *varvepb.ListKeysRequest) (*varvepb.ListKeysResponse, error) {
-	if _, err := g.root.Refresh(ctx); err != nil {
+	if err := g.refresh(ctx); err != nil {
 		return nil, err
 	}
 	list := &varvepb.ListKeysResponse{}
@@ -122,7 +122,7 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 	var refused *clusterpb.Key
 	var refusal error
 	for range maxRaces {
-		if _, err := g.root.Refresh(ctx); err != nil {
+		if err := g.refresh(ctx); err != nil {
 			return nil, meta.Doubt(refused != nil).Explain(err)
 		}
 		m := g.maps.Map()
@@ -145,6 +145,13 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 		refused, refusal = key, err
 	}
 	return nil, errs.New(errs.Unknown, "the key is being changed by too many at once; it is safe to ask again")
+}
+
+func (g *Guard) refresh(ctx context.Context) error {
+	if _, err := g.root.Refresh(ctx); err != nil {
+		return err
+	}
+	return meta.Permitted(ctx)
 }
 
 func describe(key *clusterpb.Key) *varvepb.Key {

@@ -13,7 +13,7 @@ const (
 	askEvery = 3 * time.Second
 	// After staleAfter without asking, as when the gateway has been idle or paused, a request waits for the answer.
 	staleAfter = 8 * time.Second
-	// That wait is all that a root which is down costs a request.
+	// That wait is all that a root which is down costs a request, once the node has been up for as long.
 	stalePatience = 250 * time.Millisecond
 	// A request that would otherwise be refused waits longer.
 	refusalPatience = 2 * time.Second
@@ -23,7 +23,8 @@ const (
 
 // news brings this node's map up to the root's, with one question under way at a time.
 type news struct {
-	root RootGroup
+	root    RootGroup
+	started time.Time
 	// askedAt is when the last question that has ended began, or nil.
 	askedAt atomic.Pointer[time.Time]
 
@@ -40,9 +41,12 @@ type question struct {
 
 // keepUp costs one look at the clock, unless the map is due to be checked.
 func (n *news) keepUp(ctx context.Context) {
-	age := staleAfter
+	age, patience := staleAfter, stalePatience
 	if at := n.askedAt.Load(); at != nil {
 		age = time.Since(*at)
+	} else if time.Since(n.started) < staleAfter {
+		// The map is from the node's disk, and of any age, and no link is open yet.
+		patience = refusalPatience
 	}
 	if age < askEvery {
 		return
@@ -54,7 +58,7 @@ func (n *news) keepUp(ctx context.Context) {
 	q := n.current
 	n.mu.Unlock()
 	if age >= staleAfter {
-		q.await(ctx, stalePatience-time.Since(q.began))
+		q.await(ctx, patience-time.Since(q.began))
 	}
 }
 

@@ -109,7 +109,8 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 		if err := readRequest(w, r, request, maxBytes); err != nil {
 			return err
 		}
-		if err := allowed(r.Context(), caller, request); err != nil {
+		permit := func() error { return allowed(r.Context(), caller, request) }
+		if err := permit(); err != nil {
 			return err
 		}
 		switch request := any(request).(type) {
@@ -118,7 +119,7 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 		case *varvepb.GetNamespaceRequest:
 			d.nameGateways(w, request.Name)
 		}
-		response, err := serve(caller.Context(r.Context()), request)
+		response, err := serve(access.While(caller.Context(r.Context()), permit), request)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -180,7 +181,8 @@ func (r *request) readXML(document any) error {
 	if len(text) > maxXMLBytes || bytes.Count(text, []byte("<"))+bytes.Count(text, []byte("=")) > maxXMLPieces {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
-	if err = b.verdict(err); err != nil || len(text) == 0 {
+	// The key may have been revoked while the document came.
+	if err = cmp.Or(b.verdict(err), r.caller.May(r.ctx, access.Write, r.namespace)); err != nil || len(text) == 0 {
 		return err
 	}
 	if r.xmlDecoders.Acquire(r.ctx, 1) != nil {
