@@ -35,6 +35,8 @@ const (
 	xmlBytesHeld      = 10 * maxXMLBytes
 	xmlDecodersAtOnce = 2
 	maxXMLPieces      = 120_000
+	// No document of S3's that is taken here nests half as deep.
+	maxXMLDepth = 16
 )
 
 // body is an object's bytes on their way in. It reports its end only if it had its length, signature and checksums.
@@ -162,7 +164,7 @@ func (r *request) readXML(document any) error {
 	if b.size > maxXMLBytes {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
-	// A document that is small, or only announced, holds no share. A large one is allocated once.
+	// A document that is small, or only announced, holds no share. A large one borrows its memory.
 	text, err := io.ReadAll(io.LimitReader(b, smallXMLBytes))
 	if b.end == nil {
 		flow, held := admission.Flow{Key: r.caller.Name()}, b.size
@@ -174,8 +176,13 @@ func (r *request) readXML(document any) error {
 		}
 		defer r.xmlBytes.Give(flow, held)
 		r.incoming.Stalled = r.dropStalledXML
-		buffer := bytes.NewBuffer(append(make([]byte, 0, held+bytes.MinRead), text...))
-		_, err = buffer.ReadFrom(io.LimitReader(b, maxXMLBytes+1-b.read))
+		room, err := r.xmlBuffers.Get(r.ctx, int(held)+bytes.MinRead+1)
+		if err != nil {
+			return err
+		}
+		defer r.xmlBuffers.Put(room)
+		buffer := bytes.NewBuffer(append(room[:0], text...))
+		_, _ = buffer.ReadFrom(io.LimitReader(b, maxXMLBytes+1-b.read)) // The body keeps its failure, for its verdict.
 		text = buffer.Bytes()
 	}
 	if len(text) > maxXMLBytes || bytes.Count(text, []byte("<"))+bytes.Count(text, []byte("=")) > maxXMLPieces {
@@ -189,10 +196,29 @@ func (r *request) readXML(document any) error {
 		return errs.New(errs.Unavailable, "the client has gone")
 	}
 	defer r.xmlDecoders.Release(1)
-	if xml.Unmarshal(text, document) != nil {
+	if xml.NewTokenDecoder(&shallow{from: xml.NewDecoder(bytes.NewReader(text))}).Decode(document) != nil {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	return nil
+}
+
+// shallow ends a document that nests too deep. The decoder would keep a hundred bytes for each of its open elements.
+type shallow struct {
+	from  *xml.Decoder
+	depth int
+}
+
+func (s *shallow) Token() (xml.Token, error) {
+	token, err := s.from.RawToken()
+	switch token.(type) {
+	case xml.StartElement:
+		if s.depth++; s.depth > maxXMLDepth {
+			return nil, errors.New("the document nests too deep")
+		}
+	case xml.EndElement:
+		s.depth--
+	}
+	return token, err
 }
 
 func (d *door) dropStalledXML() error {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
@@ -34,6 +35,7 @@ type door struct {
 	headers    map[string][]string
 	// xmlBytes and xmlDecoders bound the memory of requests' XML.
 	xmlBytes    *admission.Shares
+	xmlBuffers  *block.Buffers
 	xmlDecoders *semaphore.Weighted
 	replies     *patient.Replies
 }
@@ -43,6 +45,8 @@ func New(g *gateway.Gateway, guard *access.Guard, log *slog.Logger) http.Handler
 	return &door{
 		gateway: g, guard: guard, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(),
 		xmlBytes: admission.NewShares("documents", xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce), replies: patient.NewReplies(),
+		// Its sizes are rounded up, and some of it is kept for small buffers. With this much, whoever has a share never waits.
+		xmlBuffers: block.NewBuffers(xmlBytesHeld * 3 / 2),
 	}
 }
 
