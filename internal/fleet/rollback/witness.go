@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,9 +63,13 @@ type Witness struct {
 	run     uint64
 	started time.Time
 	wake    chan struct{}
+	// startReported says that the root has been told of this start.
+	startReported atomic.Bool
 
 	mu   sync.Mutex
 	host *consensus.Host
+	// serving is since when other nodes can call, or zero.
+	serving time.Time
 	// ledger is what the next save writes, and `synced` the newest mark of this run that is on the disk.
 	ledger *pb.Ledger
 	synced *pb.Mark
@@ -76,6 +81,8 @@ type Witness struct {
 	graphEpoch uint64
 	// cleared says that enough watchers have been asked, and that none has found the disk behind.
 	cleared bool
+	// accuser is the node that has found it behind.
+	accuser uint32
 	// freshEpoch is set once this run has reached the root. No replica that was listed later can have been forgotten.
 	freshEpoch uint64
 	// vacated are voters of the root at whose addresses other disks ask for their names.
@@ -112,7 +119,7 @@ func (w *Witness) Count() uint64 {
 // Run works until ctx ends, and then returns nil; or it returns a membership.RolledBack. The host and the store may be nil.
 func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.Store) error {
 	w.mu.Lock()
-	w.host = host
+	w.host, w.serving = host, time.Now()
 	w.mu.Unlock()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return w.keepLedger(ctx) })
@@ -127,9 +134,10 @@ func (w *Witness) keepLedger(ctx context.Context) error {
 	var savedAt time.Time
 	var counted uint64
 	for ticker := time.Tick(lookEvery); ; {
-		if behind := w.conclude(); behind != "" {
+		if behind, accuser := w.conclude(); behind != "" {
 			_ = w.save(false) // If it fails, the next start hears the same from the same watcher.
-			return membership.RolledBack{Reason: behind}
+			sponsor, _ := w.Addresses.Lookup(accuser)
+			return membership.RolledBack{Reason: behind, Sponsor: sponsor}
 		}
 		syncs := w.Syncs.count.Load()
 		w.mu.Lock()
@@ -152,15 +160,15 @@ func (w *Witness) keepLedger(ctx context.Context) error {
 	}
 }
 
-// conclude returns why the disk is behind, or "".
-func (w *Witness) conclude() string {
+// conclude returns why the disk is behind, or "", and who says so.
+func (w *Witness) conclude() (behind string, accuser uint32) {
 	m := w.Maps.Map()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.chooseWatchers(m); !w.cleared && w.ledger.Behind == "" && w.heardEnough(m) {
 		w.cleared, w.urgent = true, true
 	}
-	return w.ledger.Behind
+	return w.ledger.Behind, w.accuser
 }
 
 func (w *Witness) nudge() {

@@ -12,6 +12,9 @@ import (
 // appliedKey names the row that commits with every batch.
 const appliedKey = "\x00applied"
 
+// maxWrittenBytes ends a batch. The entries' own size bounds nothing, since a copy of a hundred bytes can write megabytes.
+const maxWrittenBytes = 8 << 20
+
 // appliers is the queue of a pool of goroutines that take turns at the replicas with committed entries.
 // Raft hands out only entries that this node has synced, so the tables are never ahead of the log.
 type appliers struct {
@@ -78,8 +81,10 @@ func (h *Host) applyLoop() {
 	for r, work := h.appliers.next(nil); r != nil; r, work = h.appliers.next(r) {
 		began := time.Now()
 		r.apply(work)
+		took := time.Since(began)
+		h.unflushedWork.Add(int64(took))
 		// The loop hears of a beat's results together, so that they are answered together.
-		if unheard += time.Since(began); unheard > maxUnheard || h.appliers.caughtUp() {
+		if unheard += took; unheard > maxUnheard || h.appliers.caughtUp() {
 			unheard = 0
 			signal(h.inbox.wake)
 		}
@@ -93,6 +98,15 @@ type outcome struct {
 	changes   []*raftpb.ConfChange // those that took effect
 	rows      *consensuspb.Applied
 	responses []*raftpb.Message
+	// rest has the entries that the batch had no room for, or is nil.
+	rest *outcome
+}
+
+// endAfter leaves all but the first n entries to another batch, and Raft's responses with them.
+func (o *outcome) endAfter(n int) {
+	o.rest = &outcome{entries: o.entries[n:], responses: o.responses}
+	o.entries, o.results, o.responses = o.entries[:n], o.results[:n], nil
+	o.rows.Index, o.rows.Term = o.entries[n-1].GetIndex(), o.entries[n-1].GetTerm()
 }
 
 func (r *replica) apply(work []*raftpb.Message) {
@@ -110,8 +124,17 @@ func (r *replica) apply(work []*raftpb.Message) {
 	r.run(o)
 }
 
-// run applies one batch, and tells the loop.
+// run applies entries in as many batches as their writes need.
 func (r *replica) run(o *outcome) {
+	for ; o != nil; o = o.rest {
+		if r.runBatch(o); o.rest != nil {
+			signal(r.host.inbox.wake)
+		}
+	}
+}
+
+// runBatch applies one batch, and tells the loop.
+func (r *replica) runBatch(o *outcome) {
 	if r.machine == nil || r.stopped() != nil {
 		return
 	}
@@ -148,6 +171,10 @@ func (r *replica) applyBatch(o *outcome) error {
 		} else if len(e.GetData()) > 0 {
 			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
 		}
+		if batch.Bytes() >= maxWrittenBytes && i+1 < len(o.entries) {
+			o.endAfter(i + 1)
+			break
+		}
 	}
 	r.machine.Finish(batch)
 	batch.Put([]byte(appliedKey), o.rows)
@@ -161,6 +188,7 @@ func (r *replica) applyBatch(o *outcome) error {
 // finishBatch is the loop's part in applying.
 func (r *replica) finishBatch(o *outcome) {
 	r.seen = o.rows
+	r.lag.applied(o.rows.Index)
 	r.applies.end(r.host.loop.ticks, len(o.responses)) // Each of Raft's requests has one response.
 	for _, change := range o.changes {
 		r.raft.ApplyConfChange(change)

@@ -51,14 +51,17 @@ type Host struct {
 	stretch   stretch
 	opened    atomic.Bool // the replicas on the disk have been started
 	integrity integrity
+	starts    starts
 
 	appended         atomic.Int64 // appends that have ended since the last tick
 	uncommittedBytes atomic.Int64 // of all replicas
+	unflushedWork    atomic.Int64 // nanoseconds of applying that a crash would have to repeat
 
 	// ctx ends, with the reason, when the host is closed or its disk has failed.
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	loopDone chan struct{}
+	noting   sync.WaitGroup
 	closing  sync.Once
 
 	retiring atomic.Bool
@@ -98,6 +101,8 @@ func open(config Config, blank bool) (*Host, error) {
 		h.cancel(err)
 		return nil, errors.Join(err, h.closeDisk())
 	}
+	h.loadStarts()
+	h.noting.Go(h.noteLoop)
 	go h.loop.run()
 	// There are at least two appliers, so that one slow batch does not hold up every other group.
 	for range min(max(runtime.GOMAXPROCS(0), 2), 8) {
@@ -121,6 +126,8 @@ func (h *Host) Close() (err error) {
 		sound := h.ctx.Err() == nil
 		h.cancel(errs.New(errs.Unavailable, "this node is shutting down"))
 		<-h.loopDone
+		h.noting.Wait()
+		h.saveStarts()
 		if sound && !h.db.Full() {
 			h.flushForNextStart()
 		}
@@ -194,6 +201,23 @@ func (h *Host) View(group uint64) (*tables.Reader, error) {
 	if err := r.barredError(); err != nil {
 		return nil, err
 	}
+	return h.view(r)
+}
+
+// ViewEvenInRecovery is View of rows that may be an old disk's. They can be a reason to refuse, and never an answer.
+func (h *Host) ViewEvenInRecovery(group uint64) (*tables.Reader, error) {
+	r, err := h.running(group)
+	if err != nil {
+		return nil, err
+	}
+	if r.barred.Load() && r.applied.Load() < h.log.State(group).GetCommit() {
+		return nil, errs.New(errs.Unavailable, "this replica of group %x is still applying its log", group)
+	}
+	return h.view(r)
+}
+
+func (h *Host) view(r *replica) (*tables.Reader, error) {
+	group := r.group
 	if r.applied.Load() == 0 {
 		return nil, errs.New(errs.Unavailable, "this replica of group %x has no state yet", group)
 	}

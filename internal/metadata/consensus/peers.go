@@ -73,7 +73,9 @@ func (l *loop) tickPeers() {
 		}
 		if len(p.awaitedBy) > 0 && l.ticks%electionTicks == 0 {
 			p.forgetMoot()
-			net.Send(p.to, transport.Control, kindBatch, &consensuspb.Batch{Format: wireFormat, Ping: true})
+			ping := l.host.newBatch(nil)
+			ping.Ping = true
+			net.Send(p.to, transport.Control, kindBatch, ping)
 		}
 	}
 	l.suspect(suspects)
@@ -89,6 +91,9 @@ func (p *peer) forgetMoot() {
 }
 
 func (r *replica) send(m *raftpb.Message) {
+	if r.overtaken() {
+		return
+	}
 	out := &consensuspb.Message{
 		Group: r.group, From: uint64(r.id), To: m.GetTo(), Type: int32(m.GetType()),
 		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
@@ -96,22 +101,30 @@ func (r *replica) send(m *raftpb.Message) {
 		Idle: m.GetType() == raftpb.MsgHeartbeat && r.lulling() && m.GetCommit() == r.last ||
 			m.GetType() == raftpb.MsgHeartbeatResp && r.idle,
 	}
-	if n := len(m.GetEntries()); n > 0 {
-		entries := make([]consensuspb.Entry, n)
-		out.Entries = make([]*consensuspb.Entry, n)
-		for i, e := range m.GetEntries() {
-			entries[i].Term, entries[i].Type, entries[i].Data = e.GetTerm(), int32(e.GetType()), e.GetData()
-			out.Entries[i] = &entries[i]
-		}
+	if len(m.GetEntries()) > 0 {
+		out.Entries = wireEntries(m.GetEntries())
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		out.TroubleTicks = r.recentTrouble()
 	}
+	if r.tellsStarts(m) {
+		out.Starts = r.host.startsOf(r.seen)
+	}
+	r.tellCommit(out)
 	var f *follower
 	if m.GetType() == raftpb.MsgApp && r.leads() {
 		f = r.follower(ReplicaID(out.To))
 	}
 	r.host.loop.enqueue(out, f)
+}
+
+func wireEntries(from []*raftpb.Entry) []*consensuspb.Entry {
+	entries, out := make([]consensuspb.Entry, len(from)), make([]*consensuspb.Entry, len(from))
+	for i, e := range from {
+		entries[i].Term, entries[i].Type, entries[i].Data = e.GetTerm(), int32(e.GetType()), e.GetData()
+		out[i] = &entries[i]
+	}
+	return out
 }
 
 // enqueue adds a message to this turn's batch. f is the receiver if the message is an append.
@@ -174,7 +187,7 @@ func (l *loop) post(p *peer, lane transport.Lane, box *outbox) {
 	if len(box.messages) == 0 {
 		return
 	}
-	l.host.config.Net.Send(p.to, lane, kindBatch, &consensuspb.Batch{Format: wireFormat, Messages: box.messages})
+	l.host.config.Net.Send(p.to, lane, kindBatch, l.host.newBatch(box.messages))
 	l.host.sent.Add(uint64(len(box.messages)))
 	clear(box.messages)
 	box.messages, box.bytes = box.messages[:0], 0
@@ -202,9 +215,12 @@ func (h *Host) receive(from transport.Peer, request []byte, reply transport.Repl
 }
 
 func (l *loop) hear(from transport.Peer, batch *consensuspb.Batch) {
+	if !l.admits(from, batch) {
+		return
+	}
 	h, p := l.host, l.peer(from)
 	if batch.Ping && h.stopped() == nil {
-		h.config.Net.Send(from, transport.Control, kindBatch, &consensuspb.Batch{Format: wireFormat})
+		h.config.Net.Send(from, transport.Control, kindBatch, h.newBatch(nil))
 	}
 	for r := range p.awaitedBy {
 		r.do(func() { r.recall(from) })
@@ -230,7 +246,8 @@ func (r *replica) recall(from transport.Peer) {
 }
 
 func (r *replica) hear(m *consensuspb.Message) {
-	if r.screen(m) {
+	r.host.learnStarts(m.Starts)
+	if r.recoverIfOvertaken(); r.screen(m) {
 		return
 	}
 	kind, from := raftpb.MessageType(m.Type), ReplicaID(m.From)
@@ -261,6 +278,7 @@ func (r *replica) hear(m *consensuspb.Message) {
 		r.rouse()
 		r.quietTicks = 0
 		r.step(raftMessage(m))
+		r.hearCommit(m)
 	}
 }
 
@@ -278,7 +296,8 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 	}
 	r.wake()
 	r.silentTicks = 0
-	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgApp && !r.takes(m) || kind == raftpb.MsgHeartbeat && !r.checkHeartbeat(m) {
+	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgApp && (r.promotesEarly(m) || !r.takes(m)) ||
+		kind == raftpb.MsgHeartbeat && !r.checkHeartbeat(m) {
 		return
 	}
 	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow {

@@ -30,6 +30,7 @@ import (
 const (
 	kindPropose = transport.KindMeta + iota
 	kindQuery
+	kindLook
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -42,6 +43,9 @@ type Config struct {
 	Tick, Beat  time.Duration
 	MaxLogBytes int64
 	MustExist   bool
+	// ReserveBytes is what a store on the same disk leaves free. Unless it is 0, Usage measures that disk.
+	ReserveBytes int64
+	Usage        func() (vfs.DiskUsage, error)
 	// CompareEvery and ScrubEvery are those of consensus.Config.
 	CompareEvery, ScrubEvery time.Duration
 	// So are Recovering and Directory.
@@ -59,12 +63,14 @@ type Server struct {
 	replicas sync.Map // group → *replica, for namespaces
 	untidy   sync.Map // of groups
 	queries  chan func()
+	looks    chan struct{} // one for each that is under way
 	prompts  chan *replica
 	agenda   agenda
 	news     lastNews
 	garbage  garbage
 	ahead    decodedAhead
 	batches  *admission.Limiter
+	room     room
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	stop    context.CancelFunc
@@ -76,6 +82,7 @@ func Open(c Config) (*Server, error) {
 	s := &Server{
 		net: c.Net, maps: c.Maps, log: c.Log,
 		queries: make(chan func(), maxWaitingQueries),
+		looks:   make(chan struct{}, maxLooks),
 		prompts: make(chan *replica, maxWaitingPrompts),
 		batches: admission.NewLimiter("commits", queueDelay),
 	}
@@ -91,6 +98,7 @@ func Open(c Config) (*Server, error) {
 	s.opened.Store(true)
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
+	s.room = room{usage: c.Usage, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), closed: ctx.Done()}
 	s.running.Go(func() { s.followDirectory(ctx) })
 	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.lead(ctx) })
@@ -99,6 +107,7 @@ func Open(c Config) (*Server, error) {
 	}
 	s.handle(kindPropose, s.propose)
 	s.handle(kindQuery, s.query)
+	s.handle(kindLook, func(c call) { s.look(ctx, c) })
 	return s, nil
 }
 
@@ -205,6 +214,13 @@ func (s *Server) propose(c call) {
 	if r == nil {
 		c.refuse(consensus.ErrNoGroup)
 		return
+	}
+	// A replica that does not lead must say who does, whatever its own disk has.
+	if err := s.room.admit(c.Body); err != nil {
+		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
+			c.refuse(err)
+			return
+		}
 	}
 	if c.Refusable {
 		var err error

@@ -26,6 +26,8 @@ const (
 	maxPageBlocks    = 20_000
 	maxPageWork      = 150_000
 	maxFound         = 500
+	// A page that has this many bytes takes no more files. With the largest one it still fits in a message.
+	maxPageBytes = 4 << 20
 	// So much metadata takes the room of one block in a page.
 	listedBlockBytes = 64
 )
@@ -50,7 +52,7 @@ func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.A
 		}
 	}()
 	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}}
-	q.loggedMs = max(loggedMs, q.header.LoggedMs)
+	q.loggedMs, q.answer.KeepsName = max(loggedMs, q.header.LoggedMs), q.header.HadSnapshot
 	if err := q.run(asked); err != nil {
 		return &pb.Answer{Error: errs.From(err, errs.Invalid)}
 	}
@@ -88,6 +90,8 @@ func (q query) run(asked *pb.Query) error {
 		}
 	case *pb.Query_Find:
 		q.answer.Found, err = q.find(op.Find)
+	case *pb.Query_ListReferences:
+		q.answer.References = q.listReferences(op.ListReferences)
 	case *pb.Query_Describe:
 		q.answer.Description = q.describe()
 	case *pb.Query_ListSnapshots:
@@ -100,6 +104,8 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.Inspection = inspect(q.rows, q.header, op.Inspect)
 	case *pb.Query_TakeInventory:
 		q.answer.Inventories = takeInventory(q.rows, op.TakeInventory)
+	case *pb.Query_ListHeld:
+		q.answer.Held = listHeld(q.rows, op.ListHeld)
 	case *pb.Query_ListLost:
 		q.answer.Lost = listLost(q.rows, q.header, op.ListLost.GetFrom())
 	case *pb.Query_Judge:
@@ -195,12 +201,12 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 	if err := cmp.Or(names.CheckPrefix(prefix), names.CheckPrefix(from)); err != nil {
 		return nil, err
 	}
-	page, limit, blocks := &varvepb.ListResponse{At: t.at}, pageFiles(q.GetLimit()), 0
+	page, limit, blocks, bytes := &varvepb.ListResponse{At: t.at}, pageFiles(q.GetLimit()), 0, 0
 	w := t.walk(prefix, from)
 	defer w.close()
 	for path := w.peek(); path != ""; path = w.peek() {
 		file := w.take(path)
-		if file != nil && len(page.Files) == limit || path != from && (t.rows.Work() > maxPageWork || blocks > maxPageBlocks) {
+		if file != nil && len(page.Files) == limit || path != from && (t.rows.Work() > maxPageWork || blocks > maxPageBlocks || bytes > maxPageBytes) {
 			page.Next = []byte(path)
 			break
 		}
@@ -209,7 +215,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 		}
 		if slash := strings.IndexByte(path[len(prefix):], '/'); slash >= 0 && !q.GetRecursive() {
 			folder := path[:len(prefix)+slash+1]
-			page.Files = append(page.Files, &varvepb.File{Path: folder})
+			page.Files, bytes = append(page.Files, &varvepb.File{Path: folder}), bytes+len(folder)
 			w.skipTo(string(tables.After([]byte(folder))))
 			continue
 		}
@@ -221,12 +227,12 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 			listed.Metadata = metadataMap(file.Metadata)
 			blocks += len(strings.Join(file.Metadata, "")) / listedBlockBytes
 		}
-		page.Files, blocks = append(page.Files, listed), blocks+len(listed.Blocks)
+		page.Files, blocks, bytes = append(page.Files, listed), blocks+len(listed.Blocks), bytes+listed.SizeVT()
 	}
 	return page, nil
 }
 
-// find says which blocks a commit could reuse just now.
+// find says which blocks a commit could reuse just now, and where those lie.
 func (q query) find(find *pb.Find) (found []bool, err error) {
 	if len(find.GetBlocks()) > maxFound || slices.ContainsFunc(find.GetBlocks(), malformed) {
 		return nil, errs.New(errs.Invalid, "ask about at most %d blocks, each with its hash and size", maxFound)
@@ -234,7 +240,11 @@ func (q query) find(find *pb.Find) (found []bool, err error) {
 	known, stores := blockRows{}, loadStores(q.rows)
 	for _, b := range find.GetBlocks() {
 		owed := block.SchemeFor(q.header.Settings, find.Protection, int(b.Size))
-		found = append(found, known.reusable(q.rows, &stores, b, owed))
+		reusable := known.reusable(q.rows, &stores, b, owed)
+		if found = append(found, reusable); reusable {
+			row := known.get(q.rows, b.Sha256)
+			q.answer.Places = append(q.answer.Places, &blockpb.Place{Block: b, Pack: known.pack(q.rows, row.Pack).Pack, Offset: row.Offset})
+		}
 	}
 	return found, nil
 }
