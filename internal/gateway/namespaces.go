@@ -35,6 +35,9 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	if _, err := g.meta.Refresh(ctx); err != nil {
 		return nil, err
 	}
+	if err := meta.Permitted(ctx); err != nil {
+		return nil, err
+	}
 	stores := 0
 	for _, count := range g.maps.Map().StoresByZone() {
 		stores += count
@@ -45,9 +48,6 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	}
 	settings, err := namespace.FirstSettings(asked, stores)
 	if err != nil {
-		return nil, err
-	}
-	if err := meta.Permitted(ctx); err != nil {
 		return nil, err
 	}
 	before := g.maps.Map().Epoch()

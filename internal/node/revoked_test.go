@@ -101,8 +101,10 @@ func TestAGatewayThatWasCutOffObeysNoOrderOfAKeyThatHasLostItsRight(t *testing.T
 	l.partition(func(from, to string) bool { return from == gateway.Advertise || to == gateway.Advertise })
 	must(t, l.admin.RevokeKey(t.Context(), "stolen"))
 	must(t, l.admin.DeleteNamespace(t.Context(), "tiles"))
-	_, err := l.admin.CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
-	must(t, err)
+	l.await("the name has a new owner", func() bool {
+		_, err := l.admin.CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
+		return err == nil || errs.Is(err, errs.Conflict)
+	})
 
 	var orders sync.WaitGroup
 	for _, order := range []struct {
