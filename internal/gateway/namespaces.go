@@ -36,6 +36,9 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	if _, err := g.meta.Refresh(ctx); err != nil {
 		return nil, err
 	}
+	if err := meta.Permitted(ctx); err != nil {
+		return nil, err
+	}
 	stores := 0
 	for _, count := range cluster.MachinesByZone(g.maps.Map().Nodes(), hasStore) {
 		stores += count
