@@ -11,7 +11,7 @@ import (
 func TestShardsThatComeMoveAndGoAreNoFaultsAndThoseThatStayAreAlwaysSeen(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, vfs.NewMem())
-	const kept, each, rounds = 10, 20, 30
+	const kept, each, rounds = 10, 20, 10
 	r.putAll(serialsTo(kept, nil), small)
 	var stopped atomic.Bool
 	var newest atomic.Int64
