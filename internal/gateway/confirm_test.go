@@ -328,20 +328,32 @@ func TestASmallUploadHealsAStrongerCopyThatWasLostUnseen(t *testing.T) {
 func TestACommitOfManyPagesIsHeldUpOnlyByALossOfItsOwn(t *testing.T) {
 	t.Parallel()
 	r, data, stranger := newCopiesRig(t), random(wholeBlock), random(wholeBlock)
-	p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, UnknownSize)
-	must(t, err)
-	defer p.Close()
-	for i := range 21_000 {
-		must(t, p.Add(putOf(fmt.Sprint("old/", i)), Whole{bytes.NewReader(fmt.Append(nil, i))}))
+	for first := 0; first < 21_000; first += 500 {
+		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, UnknownSize)
+		must(t, err)
+		for i := first; i < first+500; i++ {
+			must(t, p.Add(putOf(fmt.Sprint("old/", i)), Whole{bytes.NewReader(fmt.Append(nil, i))}))
+		}
+		_, err = p.Commit(nil)
+		p.Close()
+		must(t, err)
 	}
-	must(t, p.Add(putOf("old/last"), Whole{bytes.NewReader(data)}))
-	_, err = p.Commit(nil)
-	must(t, err)
+	r.put(Destination{}, "old/last", data)
 	r.put(Destination{}, "stranger", stranger)
 	r.removeCopies(stranger)
-	must(t, r.change("", copyOf("old/", "new/", false)))
+	// Under the race detector a commit of this size can outlast the gateway's wait. It is then sent again, as a client would.
+	copyTo := func(folder string) (err error) {
+		for range 5 {
+			_, err = r.publish(Destination{}, &varvepb.CommitOptions{IdempotencyKey: folder}, &pb.Change{Change: copyOf("old/", folder, false)}, nil)
+			if !errs.Is(err, errs.Unknown) {
+				break
+			}
+		}
+		return err
+	}
+	must(t, copyTo("new/"))
 	r.removeCopies(data)
-	if err := r.change("", copyOf("old/", "newer/", false)); !errs.Is(err, errs.Damaged) {
+	if err := copyTo("newer/"); !errs.Is(err, errs.Damaged) {
 		t.Fatalf("got %v, for a folder whose last file is lost", err)
 	}
 }

@@ -145,7 +145,8 @@ func TestAShardThatWasPassedOverGoesWithNoQuestionAndNoneThatIsNamedGoesWithIt(t
 	r.run(firstMeta, firstStore, nil)
 	r.run(firstStore, gatewayNode, func(c *Config) { c.LeaseLife, c.Meta = 1000*time.Hour, nil })
 	pack := r.upload(ns)
-	stray := &blockpb.Pack{Id: pack.Id, Shards: []*blockpb.Shard{{Node: pack.Shards[0].Node, Incarnation: 1, Send: 3}}}
+	// The next number would not do: a write that goes round a slow store gives it to a shard that the pack names.
+	stray := &blockpb.Pack{Id: pack.Id, Shards: []*blockpb.Shard{{Node: pack.Shards[0].Node, Incarnation: 1, Send: block.MaxSends - 1}}}
 	stored := make(chan error, 1)
 	store.NewClient(r.mesh.Net(gatewayNode)).Start(t.Context(), holderOf(stray.Shards[0]), block.NameOf(ns.Id, stray, stray.Shards[0]),
 		random(1<<10), time.Minute, func(err error) { stored <- err })
