@@ -870,6 +870,52 @@ func (*Disputed) Descriptor() ([]byte, []int) {
 	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
+// Copied is the row that says that a replica's rows came in a snapshot, and that no independent majority has agreed with them since.
+type Copied struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica whose mistakes they would share.
+	Origin        uint64 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copied) Reset() {
+	*x = Copied{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copied) ProtoMessage() {}
+
+func (x *Copied) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copied.ProtoReflect.Descriptor instead.
+func (*Copied) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Copied) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 // DigestQuery asks a replica for the digest of its rows at a checkpoint.
 type DigestQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -883,7 +929,7 @@ type DigestQuery struct {
 
 func (x *DigestQuery) Reset() {
 	*x = DigestQuery{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +941,7 @@ func (x *DigestQuery) String() string {
 func (*DigestQuery) ProtoMessage() {}
 
 func (x *DigestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +954,7 @@ func (x *DigestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestQuery.ProtoReflect.Descriptor instead.
 func (*DigestQuery) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DigestQuery) GetFormat() uint32 {
@@ -945,14 +991,16 @@ type Digest struct {
 	Sum     []byte                 `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
 	Pending bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
 	// The replica is at work on some digest, which a new checkpoint would call off.
-	Hashing       bool `protobuf:"varint,3,opt,name=hashing,proto3" json:"hashing,omitempty"`
+	Hashing bool `protobuf:"varint,3,opt,name=hashing,proto3" json:"hashing,omitempty"`
+	// As in Copied, or 0.
+	Origin        uint64 `protobuf:"fixed64,120,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1012,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1025,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Digest) GetSum() []byte {
@@ -1001,6 +1049,13 @@ func (x *Digest) GetHashing() bool {
 	return false
 }
 
+func (x *Digest) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 // SnapshotHeader opens the stream of a snapshot.
 type SnapshotHeader struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1009,6 +1064,8 @@ type SnapshotHeader struct {
 	From   uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
 	// What the rows reflect. Its replica is the receiver.
 	Applied *Applied `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	// As in Copied, or 0 if a majority has just agreed with the rows.
+	Origin uint64 `protobuf:"fixed64,120,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Of the group's members.
 	Starts        []*Start `protobuf:"bytes,75,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1017,7 +1074,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1086,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1099,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotHeader) GetFormat() uint32 {
@@ -1073,6 +1130,13 @@ func (x *SnapshotHeader) GetApplied() *Applied {
 	return nil
 }
 
+func (x *SnapshotHeader) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 func (x *SnapshotHeader) GetStarts() []*Start {
 	if x != nil {
 		return x.Starts
@@ -1092,7 +1156,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1168,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1181,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotChunk) GetKeys() [][]byte {
@@ -1155,7 +1219,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1231,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1244,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SegmentHeader) GetNumber() uint64 {
@@ -1228,7 +1292,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1304,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1317,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaState) GetReplica() uint64 {
@@ -1405,21 +1469,25 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\bdeparted\x18\x0f \x01(\x06R\bdeparted\"\b\n" +
 	"\x06Paired\"\n" +
 	"\n" +
-	"\bDisputed\"k\n" +
+	"\bDisputed\" \n" +
+	"\x06Copied\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\"k\n" +
 	"\vDigestQuery\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\x06R\areplica\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"N\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"f\n" +
 	"\x06Digest\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
-	"\ahashing\x18\x03 \x01(\bR\ahashing\"\xb6\x01\n" +
+	"\ahashing\x18\x03 \x01(\bR\ahashing\x12\x16\n" +
+	"\x06origin\x18x \x01(\x06R\x06origin\"\xce\x01\n" +
 	"\x0eSnapshotHeader\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x122\n" +
-	"\aapplied\x18\x04 \x01(\v2\x18.varve.consensus.AppliedR\aapplied\x12.\n" +
+	"\aapplied\x18\x04 \x01(\v2\x18.varve.consensus.AppliedR\aapplied\x12\x16\n" +
+	"\x06origin\x18x \x01(\x06R\x06origin\x12.\n" +
 	"\x06starts\x18K \x03(\v2\x16.varve.consensus.StartR\x06starts\"O\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
@@ -1455,7 +1523,7 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: varve.consensus.Batch
 	(*Start)(nil),          // 1: varve.consensus.Start
@@ -1468,13 +1536,14 @@ var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Applied)(nil),        // 8: varve.consensus.Applied
 	(*Paired)(nil),         // 9: varve.consensus.Paired
 	(*Disputed)(nil),       // 10: varve.consensus.Disputed
-	(*DigestQuery)(nil),    // 11: varve.consensus.DigestQuery
-	(*Digest)(nil),         // 12: varve.consensus.Digest
-	(*SnapshotHeader)(nil), // 13: varve.consensus.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 14: varve.consensus.SnapshotChunk
-	(*SegmentHeader)(nil),  // 15: varve.consensus.SegmentHeader
-	(*ReplicaState)(nil),   // 16: varve.consensus.ReplicaState
-	nil,                    // 17: varve.consensus.Answer.PromotionsEntry
+	(*Copied)(nil),         // 11: varve.consensus.Copied
+	(*DigestQuery)(nil),    // 12: varve.consensus.DigestQuery
+	(*Digest)(nil),         // 13: varve.consensus.Digest
+	(*SnapshotHeader)(nil), // 14: varve.consensus.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 15: varve.consensus.SnapshotChunk
+	(*SegmentHeader)(nil),  // 16: varve.consensus.SegmentHeader
+	(*ReplicaState)(nil),   // 17: varve.consensus.ReplicaState
+	nil,                    // 18: varve.consensus.Answer.PromotionsEntry
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
 	3,  // 0: varve.consensus.Batch.messages:type_name -> varve.consensus.Message
@@ -1485,7 +1554,7 @@ var file_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 5: varve.consensus.Message.starts:type_name -> varve.consensus.Start
 	6,  // 6: varve.consensus.Probe.members:type_name -> varve.consensus.Members
 	6,  // 7: varve.consensus.Answer.members:type_name -> varve.consensus.Members
-	17, // 8: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
+	18, // 8: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
 	8,  // 9: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
 	1,  // 10: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
 	11, // [11:11] is the sub-list for method output_type
@@ -1506,7 +1575,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ const (
 	kindDigest = transport.KindConsensus + 8
 	// disputedKey names a row of the replica's own. It goes when a snapshot replaces the rows that were in doubt.
 	disputedKey = "\x00disputed"
+	// copiedKey names another, which a snapshot brings.
+	copiedKey = "\x00copied"
 
 	digestWait = time.Second
 	// A replica asks again, after longer and longer pauses, for CompareEvery or for leastCompareWait.
@@ -29,10 +32,13 @@ const (
 // poll is what the voters said of one checkpoint.
 type poll struct {
 	sums            map[uint64][]byte // by voter
+	origins         map[uint64]uint64 // likewise
 	pending, silent int
 	lacking         int // will never have a digest
 	hashing         int
 }
+
+func newPoll() *poll { return &poll{sums: map[uint64][]byte{}, origins: map[uint64]uint64{}} }
 
 // ask calls the voters that have not given a digest yet.
 func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
@@ -42,7 +48,7 @@ func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
 	var calls sync.WaitGroup
 	for i, voter := range mine.voters {
 		if voter == uint64(r.id) {
-			p.sums[voter] = mine.sum
+			p.sums[voter], p.origins[voter] = mine.sum, r.origin()
 		}
 		if p.sums[voter] != nil {
 			continue
@@ -70,7 +76,7 @@ func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
 		case len(answer.Sum) == 0:
 			p.lacking++
 		default:
-			p.sums[voter] = answer.Sum
+			p.sums[voter], p.origins[voter] = answer.Sum, cmp.Or(answer.Origin, voter)
 		}
 	}
 }
@@ -94,6 +100,18 @@ func (p *poll) majority(voters int) []byte {
 	return nil
 }
 
+// proves reports whether all the voters have a digest, or a majority in which a replica and its copies count as one.
+// Else rows that had gone wrong before a snapshot was taken of them would outvote the right ones.
+func (p *poll) proves(sum []byte, voters int) bool {
+	origins := map[uint64]bool{}
+	for voter, other := range p.sums {
+		if bytes.Equal(sum, other) {
+			origins[p.origins[voter]] = true
+		}
+	}
+	return len(origins) > voters/2 || p.count(sum) == voters
+}
+
 func (h *Host) answerDigest(_ transport.Peer, request []byte, reply transport.Reply) {
 	if reply == nil {
 		return
@@ -110,7 +128,7 @@ func (h *Host) answerDigest(_ transport.Peer, request []byte, reply transport.Re
 
 // compare asks until a majority agrees, be it with this replica or against it, or no more can be learned.
 func (r *replica) compare(ctx context.Context, mine digest) {
-	h, p, differs := r.host, &poll{sums: map[uint64][]byte{}}, false
+	h, p, differs := r.host, newPoll(), false
 	ctx, cancel := context.WithTimeout(ctx, max(h.config.CompareEvery, leastCompareWait))
 	defer cancel()
 	for pause := h.config.Tick; r.stopped() == nil; pause = min(2*pause, maxComparePause) {
@@ -123,14 +141,19 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 			h.config.Log.Error("the replicas of a group differ", "group", fmt.Sprintf("%x", r.group), "replica", r.id,
 				"entry", mine.index, "digests", p.String())
 		}
-		switch right := p.majority(len(mine.voters)); {
-		case bytes.Equal(right, mine.sum):
+		right := p.majority(len(mine.voters))
+		agreed, proven := bytes.Equal(right, mine.sum), right != nil && p.proves(right, len(mine.voters))
+		switch {
+		case agreed && (proven || !differs && p.pending == 0):
+			if proven {
+				r.confirm(mine.index)
+			}
 			h.integrity.agreements.Add(1)
 			r.setDisputed(false)
 			r.digests.compared.Store(mine.index)
 			r.awaitSlower(ctx, mine, p)
 			return
-		case right != nil:
+		case proven:
 			unlock := h.lock(r.group)
 			h.condemn(r, fmt.Sprintf("its rows at entry %d differ from those of a majority", mine.index))
 			unlock()
@@ -138,7 +161,8 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 		case differs:
 			r.setDisputed(true)
 		}
-		if p.pending == 0 {
+		// A learner need not wait for a voter that may never catch up. Its rows will count as a copy.
+		if p.pending == 0 || agreed {
 			r.digests.compared.Store(mine.index)
 		}
 		if p.pending+p.silent == 0 || !sleep(ctx, pause) {
@@ -190,6 +214,19 @@ func (r *replica) setDisputed(disputed bool) {
 	}
 }
 
+// confirm gives a copy a vote of its own. If a crash undoes that, the next checkpoint does it again.
+func (r *replica) confirm(index uint64) {
+	r.digests.confirmed.Store(index)
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	if r.stopped() == nil && r.digests.origin.Swap(0) != 0 {
+		batch := r.host.db.Batch(r.group)
+		defer batch.Close()
+		batch.Delete([]byte(copiedKey))
+		_ = batch.Commit() // If it fails, so has the host.
+	}
+}
+
 // checkpointLoop gives each group that this node leads a turn once in CompareEvery, at a time of its own.
 func (h *Host) checkpointLoop() {
 	period, due := h.config.CompareEvery, map[*replica]time.Time{}
@@ -224,7 +261,7 @@ func (r *replica) needsCheckpoint() bool {
 	if last.index != status.Applied || status.Disputed || time.Since(last.madeAt)+h.config.CompareEvery >= h.config.ScrubEvery {
 		return true
 	}
-	p := &poll{sums: map[uint64][]byte{}}
+	p := newPoll()
 	r.ask(h.ctx, last, p)
 	return p.lacking > 0 || p.count(last.sum) < len(p.sums)
 }

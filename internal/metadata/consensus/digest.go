@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -41,6 +42,10 @@ type digests struct {
 	disputed atomic.Bool
 	// compared is the last checkpoint at which a majority agreed, or every voter that answers had had its say.
 	compared atomic.Uint64
+	// confirmed is the last checkpoint at which a majority agreed that was not made up of copies.
+	confirmed atomic.Uint64
+	// origin is the replica that these rows are a copy of, until they are confirmed, or 0.
+	origin atomic.Uint64
 
 	// awaited is a checkpoint for which some voter, this one or another, may still be hashing, or 0.
 	awaited atomic.Uint64
@@ -177,12 +182,15 @@ func (r *replica) digestAt(index uint64) *consensuspb.Digest {
 	defer d.mu.Unlock()
 	for _, made := range d.recent {
 		if made.index == index {
-			return &consensuspb.Digest{Sum: made.sum}
+			return &consensuspb.Digest{Sum: made.sum, Origin: d.origin.Load()}
 		}
 	}
 	running := r.stopped() == nil
 	return &consensuspb.Digest{Pending: (behind || d.hashing == index) && running, Hashing: d.hashing != 0 && running}
 }
+
+// origin returns the replica whose mistakes this one's rows would share, which is itself unless they are an unconfirmed copy.
+func (r *replica) origin() uint64 { return cmp.Or(r.digests.origin.Load(), uint64(r.id)) }
 
 // mayBeSource refuses to copy rows that may be wrong: the copy would side with them at the next checkpoint.
 func (r *replica) mayBeSource() error {

@@ -138,7 +138,7 @@ func TestWithNoMajorityNothingStopsAndNothingIsCopied(t *testing.T) {
 		t.Fatalf("after a restart: %+v", s)
 	}
 	must(t, c.host(4).Join(1, id(4)))
-	if _, err := c.host(2).replica(1).streamSnapshot(t.Context(), id(4)); !errs.Is(err, errs.Unavailable) || c.status(4, 1).Applied != 0 {
+	if _, err := c.host(2).replica(1).streamSnapshot(t.Context(), id(4), 0); !errs.Is(err, errs.Unavailable) || c.status(4, 1).Applied != 0 {
 		t.Fatalf("it was the source of a snapshot: %v", err)
 	}
 

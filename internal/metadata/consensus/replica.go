@@ -108,6 +108,9 @@ func (r *replica) load(campaign bool) error {
 		rows := h.db.View(r.group)
 		defer rows.Close()
 		r.digests.disputed.Store(rows.Get([]byte(disputedKey), &consensuspb.Disputed{}))
+		if copied := (&consensuspb.Copied{}); rows.Get([]byte(copiedKey), copied) {
+			r.digests.origin.Store(copied.Origin)
+		}
 		r.machine, err = h.config.Open(r.group, rows)
 		if err = errors.Join(err, rows.Err()); err != nil {
 			return err

@@ -46,6 +46,11 @@ func (h *Host) receiveSnapshot(_ context.Context, from transport.Peer, encoded [
 	if err := rows.Put([]byte(appliedKey), header.Applied); err != nil {
 		return err
 	}
+	if header.Origin != 0 {
+		if err := rows.Put([]byte(copiedKey), &consensuspb.Copied{Origin: header.Origin}); err != nil {
+			return err
+		}
+	}
 	chunks, in := 0, importer{rows: rows, body: body}
 	for last := false; !last; chunks++ {
 		var err error

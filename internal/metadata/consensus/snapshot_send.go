@@ -90,12 +90,15 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 	go func() {
 		var index uint64
 		var err error
+		origin := r.origin()
 		// A voter cannot wait for a checkpoint, which may not commit without it.
 		if status, _ := h.Status(r.group); !slices.Contains(status.Voters, to) {
-			err = r.compareAfter(ctx, firstWanted)
+			if err = r.compareAfter(ctx, firstWanted); r.digests.confirmed.Load() > firstWanted {
+				origin = 0
+			}
 		}
 		if err == nil {
-			index, err = r.streamSnapshot(ctx, to)
+			index, err = r.streamSnapshot(ctx, to, origin)
 		}
 		if err != nil && ctx.Err() == nil && !errs.Is(err, errs.Overloaded) {
 			h.config.Log.Warn("a snapshot was not delivered", "group", r.group, "to", to, "error", err)
@@ -139,7 +142,7 @@ func (r *replica) snapshotIsLarge(to ReplicaID) {
 }
 
 // streamSnapshot returns the index that the follower has reached.
-func (r *replica) streamSnapshot(ctx context.Context, to ReplicaID) (uint64, error) {
+func (r *replica) streamSnapshot(ctx context.Context, to ReplicaID, origin uint64) (uint64, error) {
 	if err := r.mayBeSource(); err != nil {
 		return 0, err
 	}
@@ -161,6 +164,7 @@ func (r *replica) streamSnapshot(ctx context.Context, to ReplicaID) (uint64, err
 	defer body.cursor.Close()
 	defer body.stall.Stop()
 	header := &consensuspb.SnapshotHeader{Format: wireFormat, Group: r.group, From: uint64(r.id), Applied: applied, Starts: r.host.startsOf(applied)}
+	header.Origin = origin
 	response, err := r.host.config.Net.Stream(ctx, to.Peer(), kindSnapshot, header, body)
 	if err != nil {
 		return 0, err

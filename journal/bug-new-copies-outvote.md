@@ -1,0 +1,19 @@
+# Bug. Wrong rows and their copy outvote the right replica
+
+**How it showed.** A leader's rows go wrong under a good checksum. A voter that has fallen behind takes a snapshot of them. At the next checkpoint the two agree, and the third
+replica, the only right one, stops for good and is replaced. `status` then says ok.
+
+**The cause.** A copy's digest counted as a second witness.
+
+**The fix.** A snapshot names the replica that its rows come from, and the receiver keeps that in a row of its own. A replica and its copies count as one towards the majority that
+condemns. So all three stay, `status` says `REPLICAS_DIFFER`, and none is copied again. The mark goes when a majority that counts this way agrees, or all the voters do.
+A learner that is filled after such a checkpoint gets none.
+
+**The test.** `TestWrongRowsAndTheirCopyDoNotOutvoteTheRightReplica`, which failed with "its rows at entry 292 differ from those of a majority" on the right replica.
+`TestACopyHasAVoteOfItsOwnOnceAnotherReplicaHasAgreedWithIt` guards the other side.
+
+**The cost.** If it is the third replica that goes wrong between a voter's snapshot and the next checkpoint, it is no longer replaced by itself: the digests cannot tell the two cases
+apart. An operator who trusts the pair stops the third's node. There are two new fields on the wire and one new row; a folder without the row counts as no copy.
+
+**What is left.** Wrong rows are served until somebody acts. Rows that go wrong between a learner's checkpoint and the end of its snapshot are still taken for confirmed.
+Two builds that apply an entry differently are independent witnesses, and the minority is still replaced.
