@@ -68,6 +68,8 @@ func (a *app) committing(use, short string, parse func(*client.Client, string) (
 			a.onContest = "Write the paths again at " + t.Address("PATH").String() + " and repeat this command, or repeat it with --on-conflict ours or theirs."
 			if f.options.OnConflict == client.Ours {
 				a.onContest = "Write the paths again, without a condition, and repeat this command; or repeat it with --on-conflict theirs."
+			} else if f.options.OnConflict == client.Theirs {
+				a.onContest = "Move those files elsewhere, or delete them, at " + t.Address("PATH").String() + " and repeat this command."
 			}
 			outcome, err := t.Commit(ctx, f.options)
 			if err != nil {
@@ -79,7 +81,8 @@ func (a *app) committing(use, short string, parse func(*client.Client, string) (
 
 If another commit has changed one of its paths since its base, nothing is applied, the paths are listed, and it stays open.
 Write those paths again and repeat the command, or choose a side for all of them: "ours" makes them what it sees there,
-unless it wrote one with --if-absent or --if-version, and "theirs" leaves them as the newest version has them.`
+unless it wrote one with --if-absent or --if-version, and "theirs" leaves them as the newest version has them,
+unless it moved a file there, which would then be nowhere.`
 	command.Flags().StringVar((*string)(&f.options.OnConflict), "on-conflict", "", "who wins where another commit came first: `ours|theirs` (default: it is a conflict)")
 	return command
 }

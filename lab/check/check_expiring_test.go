@@ -140,6 +140,9 @@ func doctoredTransactions() map[string]doctoredSequel {
 		"theirs overwrites a commit":    {wholeCommits, func(s *sequel) { s.resolved("theirs", File{"c", 5, 20}, Content{2, 20}) }},
 		"ours leaves a commit's file":   {wholeCommits, func(s *sequel) { s.resolved("ours", File{"c", 3, 10}, Content{1, 10}) }},
 		"ours meets a conflict":         {firstCommitter, func(s *sequel) { s.Writes[s.lost.Write].OnConflict = "ours" }},
+		"theirs meets a conflict, and moved nothing": {firstCommitter, func(s *sequel) {
+			s.Writes[s.lost.Write].OnConflict, s.lost.Files = "theirs", []File{{Path: "c", Version: 3}}
+		}},
 		"a conflict lists a path that nobody contests": {firstCommitter, func(s *sequel) {
 			s.resolved("ours", File{"c", 5, 20}, Content{2, 20})
 			s.lost.Files = []File{{Path: "b", Version: 2}}

@@ -371,7 +371,9 @@ type ListObjects struct {
 	// From 1 to 1,000.
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// List every retained version of each path, newest first.
-	Versions      bool `protobuf:"varint,6,opt,name=versions,proto3" json:"versions,omitempty"`
+	Versions bool `protobuf:"varint,6,opt,name=versions,proto3" json:"versions,omitempty"`
+	// That of the page before, if any.
+	Began         uint64 `protobuf:"varint,120,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *ListObjects) GetVersions() bool {
 		return x.Versions
 	}
 	return false
+}
+
+func (x *ListObjects) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
 }
 
 // ListParts reads the upload that the query's ref names.
@@ -590,7 +599,9 @@ type Listing struct {
 	AfterVersion uint64 `protobuf:"varint,4,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	At           uint64 `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
 	// The upload whose parts these are.
-	Upload        *Upload `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
+	Upload *Upload `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
+	// In a transaction or a branch, the entry after which the first page was read.
+	Began         uint64 `protobuf:"varint,120,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +676,13 @@ func (x *Listing) GetUpload() *Upload {
 		return x.Upload
 	}
 	return nil
+}
+
+func (x *Listing) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
 }
 
 type Listed struct {
@@ -776,14 +794,15 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\fcontent_type\x18\x03 \x01(\tR\vcontentType\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x03(\tR\bmetadata\x12/\n" +
 	"\x06object\x18\x05 \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12\x1c\n" +
-	"\tcomposite\x18\x06 \x01(\bR\tcomposite\"\xb0\x01\n" +
+	"\tcomposite\x18\x06 \x01(\bR\tcomposite\"\xc6\x01\n" +
 	"\vListObjects\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x02 \x01(\tR\tdelimiter\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12#\n" +
 	"\rafter_version\x18\x04 \x01(\x04R\fafterVersion\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1a\n" +
-	"\bversions\x18\x06 \x01(\bR\bversions\"O\n" +
+	"\bversions\x18\x06 \x01(\bR\bversions\x12\x14\n" +
+	"\x05began\x18x \x01(\x04R\x05began\"O\n" +
 	"\tListParts\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -792,14 +811,15 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1b\n" +
 	"\tafter_ref\x18\x03 \x01(\tR\bafterRef\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xcc\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xe2\x01\n" +
 	"\aListing\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.varve.namespace.ListedR\aentries\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12#\n" +
 	"\rafter_version\x18\x04 \x01(\x04R\fafterVersion\x12\x0e\n" +
 	"\x02at\x18\x05 \x01(\x04R\x02at\x12/\n" +
-	"\x06upload\x18\x06 \x01(\v2\x17.varve.namespace.UploadR\x06upload\"\xd8\x01\n" +
+	"\x06upload\x18\x06 \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12\x14\n" +
+	"\x05began\x18x \x01(\x04R\x05began\"\xd8\x01\n" +
 	"\x06Listed\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12/\n" +
 	"\x06object\x18\x02 \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +

@@ -108,6 +108,7 @@ func (m *ListObjects) CloneVT() *ListObjects {
 	r.AfterVersion = m.AfterVersion
 	r.Limit = m.Limit
 	r.Versions = m.Versions
+	r.Began = m.Began
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -168,6 +169,7 @@ func (m *Listing) CloneVT() *Listing {
 	r.AfterVersion = m.AfterVersion
 	r.At = m.At
 	r.Upload = m.Upload.CloneVT()
+	r.Began = m.Began
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Listed, len(rhs))
 		for k, v := range rhs {
@@ -464,6 +466,13 @@ func (m *ListObjects) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Began != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Began))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Versions {
 		i--
 		if m.Versions {
@@ -651,6 +660,13 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Began != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Began))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Upload != nil {
 		size, err := m.Upload.MarshalToSizedBufferVT(dAtA[:i])
@@ -940,6 +956,9 @@ func (m *ListObjects) SizeVT() (n int) {
 	if m.Versions {
 		n += 2
 	}
+	if m.Began != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Began))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1017,6 +1036,9 @@ func (m *Listing) SizeVT() (n int) {
 	if m.Upload != nil {
 		l = m.Upload.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Began != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Began))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1832,6 +1854,25 @@ func (m *ListObjects) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Versions = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Began", wireType)
+			}
+			m.Began = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Began |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2331,6 +2372,25 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Began", wireType)
+			}
+			m.Began = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Began |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

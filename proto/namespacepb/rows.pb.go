@@ -1971,8 +1971,12 @@ type Intent struct {
 	Base uint64 `protobuf:"varint,8,opt,name=base,proto3" json:"base,omitempty"`
 	// An attempt to commit sets these, and may still fail, so neither changes what the transaction reads. The commit
 	// leaves out an intent that yields to theirs. One that is implied puts back, for ours, what the base has under a claim.
-	Yields        bool `protobuf:"varint,9,opt,name=yields,proto3" json:"yields,omitempty"`
-	Implied       bool `protobuf:"varint,10,opt,name=implied,proto3" json:"implied,omitempty"`
+	Yields  bool `protobuf:"varint,9,opt,name=yields,proto3" json:"yields,omitempty"`
+	Implied bool `protobuf:"varint,10,opt,name=implied,proto3" json:"implied,omitempty"`
+	// The entry that wrote it, by which a listing of several pages knows what was written since its first.
+	Written uint64 `protobuf:"varint,120,opt,name=written,proto3" json:"written,omitempty"`
+	// Its file was moved here from a path of the base, so to leave it out would leave the file nowhere.
+	Moved         bool `protobuf:"varint,121,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2073,6 +2077,20 @@ func (x *Intent) GetYields() bool {
 func (x *Intent) GetImplied() bool {
 	if x != nil {
 		return x.Implied
+	}
+	return false
+}
+
+func (x *Intent) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
+func (x *Intent) GetMoved() bool {
+	if x != nil {
+		return x.Moved
 	}
 	return false
 }
@@ -2611,7 +2629,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\fR\x02id\"\xb9\x02\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\"\xe9\x02\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +
@@ -2624,7 +2642,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04base\x18\b \x01(\x04R\x04base\x12\x16\n" +
 	"\x06yields\x18\t \x01(\bR\x06yields\x12\x18\n" +
 	"\aimplied\x18\n" +
-	" \x01(\bR\aimpliedB\r\n" +
+	" \x01(\bR\aimplied\x12\x18\n" +
+	"\awritten\x18x \x01(\x04R\awritten\x12\x14\n" +
+	"\x05moved\x18y \x01(\bR\x05movedB\r\n" +
 	"\v_if_version\"]\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +

@@ -5513,7 +5513,8 @@ type CommitTransactionRequest struct {
 	Transaction string                 `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Options     *CommitOptions         `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	// What becomes of a path that another commit has changed since the base. If this is empty, it is a conflict. "ours" makes
-	// it what the transaction sees there, unless it was written on a condition. "theirs" leaves it as the newest version has it.
+	// it what the transaction sees there, unless it was written on a condition. "theirs" leaves it as the newest version has it,
+	// unless a file was moved there.
 	OnConflict    string `protobuf:"bytes,4,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

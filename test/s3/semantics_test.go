@@ -21,7 +21,7 @@ func TestWhatABucketDoes(t *testing.T) {
 		"one-winner": onlyOneConditionalWriteWins, "one-commit": manyDeletionsAreOneCommit, "frozen": versionsAndSnapshotsNeverChange,
 		"pages": pagesAreOfOneVersion, "markers": foldersCanBeMarked, "unsupported": whatIsNotSupportedIsRefused, "emptied": onlyAnEmptyBucketIsDeleted,
 		"idle": anUploadLivesWhileItsPartsCome, "expiring": aVersionIsReadWhileAnyRetainedTreeHasIt, "copies": copiesGoBetweenBuckets,
-		"metrics": bucketsMayHaveTheNamesOfTheNodesOwnPaths, "branched": aBranchIsABucket,
+		"metrics": bucketsMayHaveTheNamesOfTheNodesOwnPaths, "branched": aBranchIsABucket, "moving": aListingOfABranchIsOfOneState,
 	} {
 		t.Run(bucket, func(t *testing.T) {
 			t.Parallel()
@@ -115,6 +115,20 @@ func versionsAndSnapshotsNeverChange(u user, c *harness.Cluster) {
 	must(u.t, txn.Abort(u.t.Context()))
 	u.want("NoSuchBucket", "PUT "+ended+"/a", []byte("late"))
 	u.want("NoSuchBucket", "DELETE "+ended+"/a", nil)
+}
+
+func aListingOfABranchIsOfOneState(u user, c *harness.Cluster) {
+	c.Varve("branch", "create", "varve://moving", "work").OK(u.t)
+	for _, key := range []string{"a", "b", "c"} {
+		u.ok("PUT /moving--work/"+key, nil)
+	}
+	next := "GET /moving--work?list-type=2&continuation-token=" + u.ok("GET /moving--work?list-type=2&max-keys=1", nil).text("NextContinuationToken")
+	u.ok("DELETE /moving--work/a", nil)
+	if rest := u.ok(next, nil).text("Key"); rest != "b c" {
+		u.t.Errorf("the second page has %q", rest)
+	}
+	u.ok("PUT /moving--work/d", nil)
+	u.want("OperationAborted", next, nil)
 }
 
 func aBranchIsABucket(u user, c *harness.Cluster) {

@@ -61,7 +61,7 @@ func (r *request) fill(l *listing, from *pb.Listing, versions bool) error {
 		}
 		page, err := r.gateway.ListObjects(r.ctx, r.namespace, ref, &pb.ListObjects{
 			Prefix: l.prefix, Delimiter: l.delimiter, After: l.last.After, AfterVersion: l.last.AfterVersion,
-			Limit: uint32(l.limit - l.count()), Versions: versions,
+			Limit: uint32(l.limit - l.count()), Versions: versions, Began: l.last.Began,
 		})
 		if errs.Is(err, errs.NotFound) && ref != r.ref {
 			if l.count() > 0 {
@@ -168,24 +168,26 @@ func (r *request) listObjectsV2() error {
 		result.ContinuationToken = &token
 	}
 	if l.last.More {
-		next := fmt.Sprintf("%d.%d/%s", l.last.At, gateway.Found(r.ctx).GetId(), l.last.After)
+		next := fmt.Sprintf("%d.%d.%d/%s", l.last.At, gateway.Found(r.ctx).GetId(), l.last.Began, l.last.After)
 		result.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(next)))
 	}
 	return r.reply(result)
 }
 
-// parseToken reads the version that a listing began at, its namespace's ID, and its last key. So its pages never show part
-// of a commit, or go on in another bucket of the same name.
+// parseToken reads the version that a listing began at, its namespace's ID, in a transaction its moment, and its last key. So its
+// pages never show part of a commit, or go on in another bucket of the same name.
 func parseToken(token string) (_ *pb.Listing, namespaceID uint64, _ error) {
 	text, err := base64.RawURLEncoding.DecodeString(token)
 	began, after, _ := strings.Cut(string(text), "/")
-	version, id, _ := strings.Cut(began, ".")
+	version, rest, _ := strings.Cut(began, ".")
+	id, entry, _ := strings.Cut(rest, ".")
 	at, versionErr := strconv.ParseUint(version, 10, 64)
 	namespaceID, idErr := strconv.ParseUint(cmp.Or(id, "0"), 10, 64)
-	if cmp.Or(err, versionErr, idErr) != nil {
+	index, indexErr := strconv.ParseUint(cmp.Or(entry, "0"), 10, 64)
+	if cmp.Or(err, versionErr, idErr, indexErr) != nil {
 		return nil, 0, invalidArgument("the continuation token is not one that was given out")
 	}
-	return &pb.Listing{At: at, After: after}, namespaceID, nil
+	return &pb.Listing{At: at, After: after, Began: index}, namespaceID, nil
 }
 
 // keepTo has the rest of the request mean the namespace of that ID. With 0 it means whichever has the name.

@@ -29,7 +29,7 @@ func checkOnConflict(how string) error {
 func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *pb.Intent) *pb.Intent {
 	t := lease.Transaction
 	switch {
-	case t.OnConflict == "" || t.OnConflict == ours && intent.GetConditional():
+	case t.OnConflict == "" || t.OnConflict == ours && intent.GetConditional() || t.OnConflict == theirs && intent.GetMoved():
 		addConflict(l, path)
 	case intent != nil:
 		s.setYields(lease, path, intent, t.OnConflict == theirs)
@@ -74,6 +74,8 @@ func (s step) lose(lease *pb.Lease, l *pb.StagedCommit) *pb.Result {
 		what = "a condition failed"
 	} else if t.OnConflict == ours {
 		what = `a condition no longer holds, and "ours" does not override it`
+	} else if t.OnConflict == theirs {
+		what = `a file was moved to where another commit came first, and "theirs" would leave it nowhere`
 	}
 	err := errConflict(s.header, what, paths)
 	if len(paths) == maxPathsInError {
@@ -107,9 +109,19 @@ func (p *plan) markConditions(changes []*pb.Change) {
 
 // rewrite gives a new intent what it takes over from the old one. To write a path that a conflict has listed is to answer that
 // conflict. But a condition is checked against the transaction, and says nothing of the newest version, so it answers none.
-func rewrite(t *pb.Transaction, path string, old, intent *pb.Intent, conditional bool) {
-	intent.Base, intent.Conditional = old.GetBase(), conditional || old.GetConditional()
-	if _, listed := slices.BinarySearch(t.Contested, path); listed && !conditional {
-		intent.Base, intent.Conditional = t.ContestedAt, false
+func rewrite(t *pb.Transaction, path string, old, intent *pb.Intent, e *edit) {
+	intent.Base, intent.Conditional = old.GetBase(), e.conditional || old.GetConditional()
+	intent.Moved = e.moved || old.GetMoved() && e.after != nil
+	if _, listed := slices.BinarySearch(t.Contested, path); listed && !e.conditional {
+		intent.Base, intent.Conditional, intent.Moved = t.ContestedAt, false, e.moved
 	}
+}
+
+// movesFromBase reports whether a long transaction's move of a file takes away a path of its base, now or by an earlier move.
+// One that it has only written under another name first is as good as put.
+func (p *plan) movesFromBase(path string, file *pb.File) bool {
+	if p.lease == 0 || p.deferred {
+		return false
+	}
+	return file.Birth != unborn || p.intentAt(p.lease, path).GetMoved() || treeAt(p.rows, p.header, p.base.at).file(path) != nil
 }

@@ -60,6 +60,8 @@ type edit struct {
 	deletes, uploaded bool
 	restored          bool
 	conditional       bool
+	// moved is as in an Intent.
+	moved bool
 }
 
 func (s step) newPlan(base tree, pieces int) *plan {
@@ -229,7 +231,11 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 	if err := CheckKey(to); err != nil {
 		return err
 	}
-	return p.reuse(path, to, file, change.IfVersion)
+	if err := p.reuse(path, to, file, change.IfVersion); err != nil {
+		return err
+	}
+	p.edits[to].moved = change.GetCopy().Move && p.movesFromBase(path, file)
+	return nil
 }
 
 // reuse writes a file that the namespace already has (rule 4). A transaction's own may be one that it uploaded.

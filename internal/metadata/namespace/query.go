@@ -38,6 +38,7 @@ type query struct {
 	header   *pb.Header
 	loggedMs uint64
 	answer   *pb.Answer
+	watch    *watch
 }
 
 // Answer answers a query from one view of the rows, at a logged time that may be later than theirs.
@@ -51,7 +52,7 @@ func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.A
 			answer = &pb.Answer{Error: errs.New(errs.Unavailable, "a replica's rows make no sense")}
 		}
 	}()
-	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}}
+	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}, watch: &watch{}}
 	q.loggedMs, q.answer.KeepsName = max(loggedMs, q.header.LoggedMs), q.header.HadSnapshot
 	if err := q.run(asked); err != nil {
 		return &pb.Answer{Error: errs.From(err, errs.Invalid)}
@@ -74,11 +75,11 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Locate:
 		q.answer.Located, err = t.locate(op.Locate)
 	case *pb.Query_List:
-		if q.answer.Listing, err = t.list(op.List); err == nil {
+		if q.answer.Listing, err = q.watch.list(t, op.List); err == nil {
 			q.answer.Listing.Branch = q.answer.Branch
 		}
 	case *pb.Query_ListObjects:
-		q.answer.Objects, err = t.listObjects(op.ListObjects)
+		q.answer.Objects, err = q.watch.listObjects(t, op.ListObjects)
 	case *pb.Query_ListUploads:
 		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
 	case *pb.Query_Log:
@@ -86,7 +87,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Diff:
 		var before tree
 		if before, err = q.tree(op.Diff.GetFromRef()); err == nil {
-			q.answer.Diff, err = t.diff(before, op.Diff)
+			q.answer.Diff, err = q.watch.diff(t, before, op.Diff)
 		}
 	case *pb.Query_Find:
 		q.answer.Found, err = q.find(op.Find)
@@ -131,7 +132,11 @@ func (q query) tree(ref string) (tree, error) {
 	if lease.Transaction.Upload != nil {
 		return tree{}, errUpload(ref)
 	}
-	return treeOf(q.rows, q.header, lease), nil
+	t := treeOf(q.rows, q.header, lease)
+	if lease.Transaction.Kind != pb.Transaction_KIND_READ_ONLY {
+		q.watch.follow(&t.layers[0], q.header.Applied)
+	}
+	return t, nil
 }
 
 // DueForRenewal reports whether a transaction that has just been read should have its lease renewed. Every

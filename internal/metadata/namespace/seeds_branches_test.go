@@ -43,7 +43,7 @@ func (m *model) resolve(t *modelTxn, how string) resolution {
 			continue
 		}
 		switch r.contested = append(r.contested, path); {
-		case how == theirs:
+		case how == theirs && !t.edits[path].moved:
 			delete(r.edits, path)
 		case how == ours && !t.conditional[path]:
 			r.edits[path] = plainEdit{file: m.seenBy(t)[path]}
@@ -68,7 +68,7 @@ func (s *sim) judgeConflict(t *modelTxn, want resolution, got *errs.Error) {
 		_, written := t.edits[path]
 		s.reachIf(!written, "conflict by claim")
 		s.reachIf(written && changed[path] <= s.oldest && base[path] == nil && head[path] == nil, "conflict by expired deletion")
-		s.reachIf(len(want.lost) < len(want.contested), "condition outlasts ours")
+		s.reachIf(len(want.lost) < len(want.contested) && t.conditional[path], "condition outlasts ours")
 	}
 }
 
@@ -85,13 +85,16 @@ func (s *sim) noteResolved(t *modelTxn, r resolution, how string) {
 
 // noteRewrites remembers conditions, and lets a write without one answer the conflict that listed its path.
 func (s *sim) noteRewrites(t *modelTxn, changes []*pb.Change, written edits) {
-	for path := range written {
+	for path, e := range written {
+		movedNow := e.movedFrom != "" && (s.history[t.base].files[e.movedFrom] != nil || t.edits[e.movedFrom].moved)
+		e.moved = movedNow || t.edits[path].moved && e.file != nil
 		switch {
 		case slices.ContainsFunc(changes, func(c *pb.Change) bool { return c.Change.IfVersion != nil && covers(c.Change.Path, path) }):
 			t.conditional[path] = true
 		case slices.ContainsFunc(t.told.GetPaths(), func(p *varvepb.PathVersion) bool { return p.Path == path }):
-			t.since[path], t.conditional[path] = t.told.Head, false
+			t.since[path], t.conditional[path], e.moved = t.told.Head, false, movedNow
 		}
+		written[path] = e
 	}
 }
 

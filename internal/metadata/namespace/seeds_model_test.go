@@ -134,6 +134,9 @@ type edits map[string]plainEdit
 type plainEdit struct {
 	file     *plainFile
 	restored bool
+	// movedFrom is the source of a move. moved says that in a long transaction the file has left a path of the base.
+	movedFrom string
+	moved     bool
 }
 
 func newModel() *model {
@@ -234,7 +237,11 @@ func (p planner) add(c *pb.Change) {
 		}
 	case *varvepb.Change_Copy:
 		for _, path := range p.find(change, source, op.Copy.From, op.Copy.MissingOk) {
-			if p.write(change.Path+path[len(op.Copy.From):], *source[path], change.IfVersion); op.Copy.Move {
+			to := change.Path + path[len(op.Copy.From):]
+			if p.write(to, *source[path], change.IfVersion); op.Copy.Move {
+				e := p.edits[to]
+				e.movedFrom = path
+				p.edits[to] = e
 				p.delete(path)
 			}
 		}

@@ -253,7 +253,8 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 			if e.after != nil {
 				e.after.UnixMs = s.unixMs
 			}
-			rewrite(t, path, old, intent, e.conditional)
+			intent.Written = s.index
+			rewrite(t, path, old, intent, e)
 		case old.GetFile() != nil && e.after != nil:
 			return errWrittenTwice(path)
 		case old.GetFile() != nil:

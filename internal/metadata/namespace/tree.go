@@ -35,12 +35,14 @@ type tree struct {
 type layer struct {
 	lease, birth uint64
 	unixMs       int64
+	// watch, if set, learns of every intent that is read.
+	watch *watch
 }
 
 func treeAt(rows *tables.Reader, h *pb.Header, version uint64) tree {
 	t := tree{rows: rows, header: h, at: version}
 	if l := h.StagedCommit; l.GetVersion() != 0 && l.Version <= version {
-		t.layers = []layer{{l.Lease, l.Version, l.UnixMs}}
+		t.layers = []layer{{lease: l.Lease, birth: l.Version, unixMs: l.UnixMs}}
 	}
 	return t
 }
@@ -57,6 +59,7 @@ func (s step) head() tree { return treeAt(s.rows, s.header, s.header.Head) }
 // has tells what a transaction reads from what it commits, which differ where a conflict was resolved.
 func (l layer) has(intent *pb.Intent) bool {
 	if l.birth == unborn {
+		l.watch.note(intent.Written)
 		return !intent.Implied
 	}
 	return !intent.Yields
