@@ -1895,7 +1895,11 @@ type Job struct {
 	Change *varvepb.Change        `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	From   string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// As in a command's Change.
-	Id            []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// A branch outlives a job that fails, and so must not be left with half of it. Its copy, move or restore is first
+	// planned to the end without writing anything. Once it has passed that trial, nothing stops it.
+	OnTrial       bool `protobuf:"varint,120,opt,name=on_trial,json=onTrial,proto3" json:"on_trial,omitempty"`
+	Passed        bool `protobuf:"varint,121,opt,name=passed,proto3" json:"passed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1949,6 +1953,20 @@ func (x *Job) GetId() []byte {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *Job) GetOnTrial() bool {
+	if x != nil {
+		return x.OnTrial
+	}
+	return false
+}
+
+func (x *Job) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
 }
 
 // Intent is a transaction's write to a path, or without a file its deletion.
@@ -2625,11 +2643,13 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_SPILL\x10\x01\x12\x12\n" +
-	"\x0eKIND_READ_ONLY\x10\x02\"S\n" +
+	"\x0eKIND_READ_ONLY\x10\x02\"\x86\x01\n" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\fR\x02id\"\xe9\x02\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x19\n" +
+	"\bon_trial\x18x \x01(\bR\aonTrial\x12\x16\n" +
+	"\x06passed\x18y \x01(\bR\x06passed\"\xe9\x02\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +

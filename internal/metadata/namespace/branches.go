@@ -70,6 +70,6 @@ func explainBranch(rows *tables.Reader, name string, fate *pb.Fate, found bool) 
 }
 
 func errStopped(branch string, cause *errs.Error) *errs.Error {
-	return errs.New(cause.Code, "an earlier change to a large folder of %s stopped part-way (%s); look at the branch, and repeat this request, of which nothing was applied",
+	return errs.New(cause.Code, "an earlier change to a large folder of %s could not be carried out (%s); look at the branch, and repeat this request, of which nothing was applied",
 		branch, strings.TrimSuffix(cause.Message, "; nothing was applied"))
 }

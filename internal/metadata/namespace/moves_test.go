@@ -1,9 +1,12 @@
 package namespace
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -60,5 +63,36 @@ func TestTheirsLeavesOutAFileThatWasOnlyWrittenUnderAnotherName(t *testing.T) {
 	b := contestedMove(t, pieceWork, put("partial", "ours"), cp("partial", "e/a", true))
 	if b.wantVersion(b.mergeWith(theirs), 3); b.locate("", "e/a").Located.File.Version != 2 {
 		t.Fatal("the other commit's file is gone")
+	}
+}
+
+func TestALargeMoveOnABranchIsDoneWholeOrNotAtAll(t *testing.T) {
+	b, _ := branched(t, 50)
+	b.wantVersion(b.writeToBranch(put("d/"+strings.Repeat("z", names.MaxPathBytes-2))), 0)
+	move := cp("d/", "longer/", true)
+	move.Change.Recursive, b.machine.pieceWork = true, 16
+	answer := b.writeToBranch(move)
+	b.finishLargeWork()
+	if b.locate("work", "d/0000").Error != nil || b.locate("work", "longer/0000").Error == nil {
+		t.Fatal("some of the files have moved, and the last cannot")
+	}
+	knownbug.Expect(t, "large-change-accepted", answer.Error == nil, "a large move on a branch is acknowledged, and only the next write hears that it was refused")
+	b.wantCode(b.writeToBranch(put("more")).Error, errs.Invalid)
+}
+
+func TestALargeMoveOnABranchGoesOnIfAFileIsLostHalfWay(t *testing.T) {
+	b, _ := branched(t, 50)
+	b.wantVersion(b.writeToBranch(put("d/last", "bytes")), 0)
+	move := cp("d/", "e/", true)
+	move.Change.Recursive, b.machine.pieceWork = true, 16
+	b.wantVersion(b.writeToBranch(move), 0)
+	for branch := b.machine.leases.open[b.machine.header.Working[0]].Transaction; branch.Intents == 51; {
+		b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+	}
+	for _, node := range three() {
+		b.tell(node, 2, false)
+	}
+	if b.finishLargeWork(); b.locate("work", "d/last").Error == nil || b.locate("work", "e/last").Error != nil {
+		t.Fatal("the move has stopped half-way")
 	}
 }

@@ -33,6 +33,8 @@ type plan struct {
 	base tree
 	// deferred leaves conditions on writes to be checked when the edits are committed.
 	deferred bool
+	// takesLost is for a job that can no longer be refused. The commit's check will find what has been lost meanwhile.
+	takesLost bool
 	// lease is the transaction that the edits are for, or 0 if they are to make a version.
 	lease uint64
 	edits map[string]*edit
@@ -240,7 +242,7 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 
 // reuse writes a file that the namespace already has (rule 4). A transaction's own may be one that it uploaded.
 func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
-	if p.knownLost(file) {
+	if !p.takesLost && p.knownLost(file) {
 		err := errs.New(errs.Damaged, "%q has lost more than its protection covers; nothing was applied", from)
 		err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
 		return err

@@ -109,7 +109,7 @@ func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []
 			// It is accepted only once its source has been seen, which its first pieces may not reach.
 			excuseAbsence(change)
 		}
-		jobs = append(jobs, &pb.Job{Change: change, Id: large[i].Id})
+		jobs = append(jobs, &pb.Job{Change: change, Id: large[i].Id, OnTrial: lease.Transaction.Branch && change.GetDelete() == nil})
 	}
 	return p, jobs, err
 }
@@ -294,7 +294,7 @@ func (s step) replaceIntent(lease *pb.Lease, path string, old, intent *pb.Intent
 	}
 }
 
-// fail dooms a transaction, part of whose change could not be carried out. A branch is worth more than that.
+// fail dooms a transaction, part of whose change could not be carried out. A branch is worth more than that, and tries its jobs first.
 func (s step) fail(lease *pb.Lease, err error) {
 	switch t := lease.Transaction; {
 	case err == nil || t.Failure != nil:
@@ -318,13 +318,18 @@ func (s step) workOnce() {
 	lease := s.leases.open[s.header.Working[0]]
 	t := lease.Transaction
 	s.leases.renew(lease, s.header.LoggedMs)
-	p := s.planFor(lease, 1)
-	err := p.add(&pb.Change{Change: t.Jobs[0].Change, Id: t.Jobs[0].Id}, t.Jobs[0].From)
-	if errors.Is(err, errPlanFull) {
-		if t.Jobs[0].From, err = p.rest, nil; len(p.edits) > 0 {
-			excuseAbsence(t.Jobs[0].Change)
+	p, job := s.planFor(lease, 1), t.Jobs[0]
+	trial := job.OnTrial
+	var err error
+	p.takesLost = job.Passed
+	switch err = p.add(&pb.Change{Change: job.Change, Id: job.Id}, job.From); {
+	case errors.Is(err, errPlanFull):
+		if job.From, err = p.rest, nil; len(p.edits) > 0 {
+			excuseAbsence(job.Change)
 		}
-	} else {
+	case trial && err == nil:
+		job.From, job.OnTrial, job.Passed = "", false, true
+	default:
 		t.Jobs = t.Jobs[1:]
 	}
 	if s.header.Working = s.header.Working[1:]; len(t.Jobs) > 0 {
@@ -333,7 +338,7 @@ func (s step) workOnce() {
 	if err == nil {
 		err = p.verdict()
 	}
-	if err == nil {
+	if err == nil && !trial {
 		err = s.intend(lease, p)
 	}
 	if most := uint64(maxGrowthPieces*s.pieceWork) + 2*s.header.Changes; err == nil && t.Kind == pb.Transaction_KIND_SPILL && t.Intents > most {
