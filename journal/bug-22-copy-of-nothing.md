@@ -7,7 +7,8 @@
 **The fix.** Such a change is accepted only once its source has been seen (`seekSource`). An entry that has not found a file says where it stopped, records no outcome, and the gateway sends the request again from there.
 At the folder's end it is `not_found`, and the transaction is unharmed. Letting the job fail would have been shorter, but would have ended a transaction for a mistyped path.
 
-If another writer adds files to that folder of the same transaction during the search, they may be missed, as by a listing of several pages.
+At first another writer could move the folder's only file to where the search had been, and the answer was a false `not_found`. A search that finds nothing is now `unavailable`, and can be repeated,
+if any file was written in the transaction since it began (`TestAFolderIsNotCalledEmptyIfItsFileMovesBehindTheSearch`, which failed with `not_found`). The transaction's row has a new field for that.
 
 **The tests.** `TestAChangeToAnAbsentFolderIsNotFoundInATransactionHoweverLargeThatIsAtOtherVersions`. The model had an exception for this answer, which is gone; 154 of its 10,000 seeds search.
 

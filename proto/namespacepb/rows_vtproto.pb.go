@@ -527,6 +527,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Branch = m.Branch
 	r.OnConflict = m.OnConflict
 	r.ContestedAt = m.ContestedAt
+	r.Written = m.Written
 	if rhs := m.Pinned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2242,6 +2243,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Written != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Written))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ContestedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContestedAt))
 		i--
@@ -3676,6 +3684,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.ContestedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContestedAt))
+	}
+	if m.Written != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Written))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8201,6 +8212,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContestedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			m.Written = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Written |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -82,3 +82,23 @@ func TestAllPagesOfABranchAreOfOneState(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderIsNotCalledEmptyIfItsFileMovesBehindTheSearch(t *testing.T) {
+	b, written := branched(t, 50)
+	for _, change := range written[:49] {
+		b.wantVersion(b.writeToBranch(del(change.Change.Path)), 0)
+	}
+	remove := del("d/")
+	remove.Change.Recursive, b.machine.pieceWork = true, 4
+	command := b.request(three(), remove)
+	command.GetCommit().Transaction = "work"
+	result := b.apply(command)
+	if result.SeekFrom == "" {
+		t.Fatalf("the search took one entry: %v", result)
+	}
+	for b.wantVersion(b.writeToBranch(cp("d/0049", "d/0", true)), 0); result.SeekFrom != ""; result = b.apply(command) {
+		command.GetCommit().SeekFrom = result.SeekFrom
+	}
+	b.wantCode(result.Error, errs.Unavailable)
+	b.wantVersion(b.writeToBranch(remove), 0)
+}

@@ -138,15 +138,20 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	if err != nil {
 		return failed(err)
 	}
-	w := source.walk(sourcePath(change), commit.SeekFrom)
+	search := watch{began: s.index}
+	w := source.walk(sourcePath(change), string(search.resume([]byte(commit.SeekFrom))))
 	defer w.close()
 	for next, first := w.peek(), w.peek(); next != ""; next = w.peek() {
 		if p.full(next, first) {
-			return &pb.Result{SeekFrom: next, Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
+			return &pb.Result{SeekFrom: string(search.mark([]byte(next))), Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
 		}
 		if w.take(next) != nil {
 			return nil
 		}
+	}
+	// A file may have moved to where the search had already been.
+	if sourceRef(change) == "" && lease.Transaction.Written > search.began {
+		return failed(errs.New(errs.Unavailable, "%s was written to while %q was being searched; nothing was applied", lease.Transaction.Ref, sourcePath(change)))
 	}
 	return failed(errNoSuchPath(sourcePath(change)))
 }
@@ -251,7 +256,7 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 				addFile(t, 1, path, e.after)
 			}
 			if e.after != nil {
-				e.after.UnixMs = s.unixMs
+				e.after.UnixMs, t.Written = s.unixMs, s.index
 			}
 			intent.Written = s.index
 			rewrite(t, path, old, intent, e)
