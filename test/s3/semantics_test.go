@@ -123,12 +123,14 @@ func aListingOfABranchIsOfOneState(u user, c *harness.Cluster) {
 		u.ok("PUT /moving--work/"+key, nil)
 	}
 	next := "GET /moving--work?list-type=2&continuation-token=" + u.ok("GET /moving--work?list-type=2&max-keys=1", nil).text("NextContinuationToken")
+	byMarker := "GET /moving--work?marker=" + u.ok("GET /moving--work?max-keys=1", nil).text("NextMarker")
 	u.ok("DELETE /moving--work/a", nil)
 	if rest := u.ok(next, nil).text("Key"); rest != "b c" {
 		u.t.Errorf("the second page has %q", rest)
 	}
 	u.ok("PUT /moving--work/d", nil)
 	u.want("OperationAborted", next, nil)
+	u.want("OperationAborted", byMarker, nil)
 }
 
 func aBranchIsABucket(u user, c *harness.Cluster) {

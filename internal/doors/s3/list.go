@@ -111,19 +111,23 @@ func (l *listing) count() int32 { return int32(len(l.entries) + len(l.folders)) 
 const markerSeparator = "//~"
 
 // next is where a listing that was cut short goes on. The older kinds have no token, so their marker is a key, and then the
-// version and the namespace's ID.
+// version, the namespace's ID, and in a transaction the first page's moment.
 func (r *request) next(l *listing) *string {
 	if !l.last.More {
 		return nil
 	}
-	return new(l.encode(fmt.Sprintf("%s%s%d.%d", l.last.After, markerSeparator, l.last.At, gateway.Found(r.ctx).GetId())))
+	marker := fmt.Sprintf("%s%s%d.%d", l.last.After, markerSeparator, l.last.At, gateway.Found(r.ctx).GetId())
+	if l.last.Began != 0 {
+		marker += fmt.Sprint(".", l.last.Began)
+	}
+	return new(l.encode(marker))
 }
 
 // followMarker keeps the request to the marker's namespace. It also takes a key alone, after which a new listing begins.
 func (r *request) followMarker(marker string) *pb.Listing {
 	from, namespaceID := &pb.Listing{After: marker}, uint64(0)
 	if i := strings.LastIndex(marker, markerSeparator); i >= 0 {
-		if _, err := fmt.Sscanf(marker[i+len(markerSeparator):], "%d.%d", &from.At, &namespaceID); err == nil {
+		if numbers, _ := fmt.Sscanf(marker[i+len(markerSeparator):], "%d.%d.%d", &from.At, &namespaceID, &from.Began); numbers >= 2 {
 			from.After = marker[:i]
 		}
 	}
