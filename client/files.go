@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"strings"
@@ -76,9 +77,12 @@ type ListOptions struct {
 	Metadata bool
 	// Limit bounds a page: at most 10,000, and 0 means 1,000.
 	Limit int
-	// From is the Next of the page before. The address must then be pinned to that page's At, and both pages read under WithSameNamespaces.
+	// From is the Next of the page before. The address must then be pinned to that page's At.
 	From []byte
 }
+
+// nextSeparator parts a namespace from a path in Page.Next. No path has it.
+const nextSeparator = "//"
 
 // Page is part of a listing. It may be short, even empty, and still not be the last.
 type Page struct {
@@ -86,7 +90,7 @@ type Page struct {
 	Files []File
 	// At is the version of the namespace that was read.
 	At uint64
-	// Next is empty on the last page.
+	// Next is empty on the last page. It names the namespace too, so that a listing never goes on in another of the same name.
 	Next []byte
 }
 
@@ -94,6 +98,14 @@ type Page struct {
 func (c *Client) List(ctx context.Context, prefix Address, options ListOptions) (Page, error) {
 	if err := prefix.check(names.CheckPrefix); err != nil {
 		return Page{}, err
+	}
+	ctx = WithSameNamespaces(ctx)
+	same := ctx.Value(sameKey{}).(*sameNamespaces)
+	if began, from, named := bytes.Cut(options.From, []byte(nextSeparator)); named {
+		if err := same.hear(string(began)); err != nil {
+			return Page{}, err
+		}
+		options.From = from
 	}
 	in := &varvepb.ListRequest{
 		Namespace: prefix.Namespace, Ref: prefix.Ref, Prefix: prefix.Path,
@@ -103,7 +115,10 @@ func (c *Client) List(ctx context.Context, prefix Address, options ListOptions) 
 	if err := c.query(ctx, c.near(prefix.Namespace), "List", in, &out); err != nil {
 		return Page{}, err
 	}
-	page := Page{Files: make([]File, len(out.Files)), At: out.At, Next: out.Next}
+	page := Page{Files: make([]File, len(out.Files)), At: out.At}
+	if len(out.Next) > 0 {
+		page.Next = append([]byte(same.named(prefix.Namespace)+nextSeparator), out.Next...)
+	}
 	for i, file := range out.Files {
 		page.Files[i] = decodeFile(file)
 	}
@@ -113,7 +128,7 @@ func (c *Client) List(ctx context.Context, prefix Address, options ListOptions) 
 // Pages yields a whole listing, all of it at the version of its first page. An error ends it.
 func (c *Client) Pages(ctx context.Context, prefix Address, options ListOptions) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		ctx, prefix, options := WithSameNamespaces(ctx), prefix, options
+		prefix, options := prefix, options
 		for {
 			page, err := c.List(ctx, prefix, options)
 			if !yield(page, err) || err != nil || len(page.Next) == 0 {

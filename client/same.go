@@ -46,16 +46,36 @@ func hearSame(ctx context.Context, response *http.Response) *failure {
 	if !is {
 		return nil
 	}
-	heard := response.Header.Get(varvepb.HeaderNamespace)
-	name, _, named := strings.Cut(heard, "=")
-	same.mu.Lock()
-	defer same.mu.Unlock()
-	switch {
-	case !named || slices.Contains(same.seen, heard):
-	case slices.ContainsFunc(same.seen, func(seen string) bool { return strings.HasPrefix(seen, name+"=") }):
-		return localFailure(errs.New(NotFound, "the namespace %.80q has been deleted while it was being read", name))
-	default:
-		same.seen = append(same.seen, heard)
+	if err := same.hear(response.Header.Get(varvepb.HeaderNamespace)); err != nil {
+		return localFailure(err)
 	}
 	return nil
+}
+
+func (s *sameNamespaces) hear(heard string) *errs.Error {
+	name, _, named := strings.Cut(heard, "=")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case !named || slices.Contains(s.seen, heard):
+	case s.find(name) != "":
+		return errs.New(NotFound, "the namespace %.80q has been deleted while it was being read", name)
+	default:
+		s.seen = append(s.seen, heard)
+	}
+	return nil
+}
+
+// named returns NAME=ID, or "" if no reply has said.
+func (s *sameNamespaces) named(name string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.find(name)
+}
+
+func (s *sameNamespaces) find(name string) string {
+	if i := slices.IndexFunc(s.seen, func(seen string) bool { return strings.HasPrefix(seen, name+"=") }); i >= 0 {
+		return s.seen[i]
+	}
+	return ""
 }

@@ -11,10 +11,16 @@
 - The reply to a read has `Varve-Namespace: NAME=ID`. A request that sends it back is `not_found` in any other namespace of that name, be it a read or a write.
   Every command does so, as do the Go client's listings, logs and diffs, and any work under `WithSameNamespaces`. So do Python's, and whatever uses a `pinned` address in the same process.
   S3's continuation token holds the ID. Resumed downloads already compared etags.
+- A Go caller's own pages are covered too, since `Page.Next` names the namespace. The console keeps each page's requests to one namespace, and its links to numbered versions and next pages, and its form that pins, carry the ID.
 
 A bare `tiles@v1` that is kept outside such work, in a script or a bookmark, means version 1 of whichever namespace has the name now. Snapshots are for that.
 
-**The tests.** `TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName`; `…DoesNotGoOnInIts…Successor` in `internal/node`, `internal/cli` and `test/s3`; `python/tests/test_successors.py`.
+**Still open.** Two things that Varve hands out are such a bare name and number: an S3 version ID, and a Python `pinned` address once it has passed to another process. Both are documented to be `v42`, and are used as refs,
+so to close them takes a new form of ref that holds the ID. That was not tried. `TestAVersionIDOfADeletedBucket…` and `TestAPinnedAddressMeansNoSuccessorInAnotherProcess` mark them as expected failures.
+
+**The tests.** `TestACallersOwnPagesDoNotGoOnInASuccessor`; `TestALinkToAVersionDoesNotLeadIntoItsNamespacesSuccessor`; `TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName`; `…DoesNotGoOnInIts…Successor` in `internal/node`, `internal/cli` and `test/s3`; `python/tests/test_successors.py`.
 
 **The cost.** While its group and the root are both without a majority, a namespace that never had a snapshot refuses a numbered read that gives no ID. The node cannot tell that from the case above, and the answer wins.
+The only other way is to give no name again until every old replica has heard of the deletion. Then one dead node would keep a name from being used, which breaks P29 in a far commoner fault.
+P37 stays as it is, and `make promise-check` reports this breach of it as a cost (`no_majority_nor_root`).
 So that the last replica of a cluster can still be exported, the refusal names the ID, and `--namespace-id` takes it. The API has a new header, and S3's token a new field; old tokens are taken.

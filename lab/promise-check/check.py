@@ -17,7 +17,7 @@ import traceback
 from pathlib import Path
 
 from faults import KINDS
-from judge import PROMISES, judge
+from judge import COSTS, PROMISES, judge
 from lies import self_test
 from run import Run
 
@@ -49,7 +49,7 @@ def report(folder, args):
             groups[breach["what"], "" if promise == "P22" else breach["fault"]].append(breach)
         for (what, _), found in [group for group in groups.items() if id(group[1][0]) not in shown][:6]:
             shown.update(map(id, found))
-            print(f"BREACH {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:900]}")
+            print(f"{'COST' if (promise, what) in COSTS else 'BREACH'} {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:900]}")
     never_failed = verdict.kinds - {(promise, breach["what"]) for promise, found in verdict.breaches.items() for breach in found}
     lies = [] if rec["harness"] or args.no_self_test else list(self_test(rec, never_failed, set(verdict.breaches)))
     doubts = rec["harness"] + [f"no {name}" for name in WORK if not rec["totals"].get(name)]
@@ -65,7 +65,8 @@ def report(folder, args):
         "lies": lies, "doubts": doubts, "totals": rec["totals"], "peaks": rec["peaks"],
     }
     (folder / "verdict.json").write_text(json.dumps(summary, indent=1))
-    code = 1 if any(p not in args.known for p in summary["broken"]) else 2 if doubts else 0
+    failed = any(p not in args.known and (p, breach["what"]) not in COSTS for p in summary["broken"] for breach in verdict.breaches[p])
+    code = 1 if failed else 2 if doubts else 0
     print(*doubts, f"answers: {dict(summary['answers'])}", f"faults: {dict(summary['faults'])}", sep="\n")
     print("held:", *[p for p in PROMISES if verdict.checked[p] and p not in verdict.breaches])
     print("broken:", *[f"{p} x{count}" for p, count in summary["broken"].items()])

@@ -154,7 +154,8 @@ class Fault:
         listed = Client(self.run, None, left[0]).rpc("ListNamespaces")[1] or {"namespaces": []}
         if all(set(n["replicas"]) == {v.name for v in self.group} for n in listed["namespaces"] if n["name"] == self.ns):  # else one had just moved
             self.run.rec["outages"].append(outage)
-            together(*[functools.partial(self.run.probe, "P37", node, self.ns, lambda c: c.browse("cited", "k/")) for node in left])
+            refs = ["cited", next(f"v{pin['version']}" for pin in self.run.rec["pins"] if (pin["ns"], pin["ref"]) == (self.ns, "cited"))]
+            together(*[functools.partial(self.run.probe, "P37", node, self.ns, lambda c: all(c.browse(ref, "k/") for ref in refs)) for node in left])
         return f"{'froze' if freeze else 'killed'} {out}"
 
     @fault

@@ -13,6 +13,9 @@ POWER_BREACHES = {"P1", "P2", "P3", "P6", "P13", "P16"}
 REVOKED_WITHIN = 10
 # Under these every gateway that runs can reach the root, but for an election.
 CONNECTED = {"kill_one", "drain", "destroy", "flip_bits", "hot", "stalled_uploads"}
+NAME_IN_DOUBT = "a version reads by name and number alone, without its group and the root, in a namespace that never had a snapshot"
+# Breaches that a right answer costs (docs/promise-list.md). Their promise is reported as broken, but only another breach fails a run.
+COSTS = {("P37", NAME_IN_DOUBT)}
 
 
 class Verdict:

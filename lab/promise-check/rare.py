@@ -1,6 +1,7 @@
 """The faults behind bugs that random kills and cuts had missed. They follow the rules of faults.py."""
 import contextlib
 import functools
+import json
 import os
 import shutil
 import subprocess
@@ -12,7 +13,8 @@ from signal import SIGCONT, SIGSTOP
 from cluster import together, tries
 from doors import CommandJob, Locksmith
 from faults import Fault, fault, stop
-from load import Client, Job
+from judge import NAME_IN_DOUBT
+from load import Client, Job, put
 from model import MIB, NEVER, SPACES, content
 from wire import now
 
@@ -317,3 +319,27 @@ class RareFault(Fault):
             for node in holders:
                 rot(node, data)
             time.sleep(2) if how == "dead" else self.run.heal("P41")
+
+    @fault
+    def no_majority_nor_root(self):
+        """A namespace that never had a snapshot is left with one replica, and the root without a majority too."""
+        ns, number = f"uncited{next(self.run.serial)}", self.rng.getrandbits(62) | 1 << 40
+        writer = Client(self.run, ns)
+        left, *out = [self.run.nodes[name] for name in writer.insist("CreateNamespace", id=number)["replicas"]]
+        self.undo = lambda: writer.until_answered("DeleteNamespace", 300, id=number)
+        for turn in range(3):  # Later entries tell the replica that is left of version 1.
+            writer.insist("Commit", changes=[put(f"f{turn}", "1:10")], options={"idempotency_key": f"k{turn}"})
+            time.sleep(1)
+        root = [self.run.nodes[name] for name in self.admin.insist("Status")["root_replicas"]]
+        others = [node for node in root if node is not left and node not in out]
+        stop(out := out + others[:max(0, len(root) // 2 + 1 - sum(node in root for node in out))])
+
+        def read(client, headers=None):
+            return client.http("POST", "/v1/List", json.dumps({"namespace": ns, "ref": "v1"}).encode(), headers)[0]
+        self.run.probe("P37", left, ns, lambda client: read(client, {"Varve-Namespace": f"{ns}={number}"})["code"] == "ok")
+        reader = Client(self.run, ns, left, 30)
+        for _ in tries(30):
+            if (known := "--namespace-id" in (call := read(reader)).get("message", "")) or call["code"] == "ok":
+                break
+        self.run.observe("P37", NAME_IN_DOUBT if known else "a version reads without its group and the root", call["code"], ["ok"], call)
+        return f"{out}"

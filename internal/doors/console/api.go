@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,9 @@ func (v *visit) request(method, path string, body []byte) *http.Request {
 	r.URL.Path = "/v1/" + path
 	r.Header.Set("Content-Type", varvepb.ContentType)
 	r.Header.Set("Accept", varvepb.ContentType)
+	if v.namespaceID != "" {
+		r.Header.Set(varvepb.HeaderNamespace, v.Namespace+"="+v.namespaceID)
+	}
 	if v.accessKey != "" {
 		r.SetBasicAuth(v.accessKey, v.guard.Secret(v.accessKey))
 	}
@@ -49,6 +53,9 @@ func (v *visit) ask(answer *reply, request func() *http.Request) error {
 		answer.held.Reset()
 		answer.header = http.Header{}
 		v.api.ServeHTTP(answer, request())
+		if id, named := strings.CutPrefix(answer.header.Get(varvepb.HeaderNamespace), v.Namespace+"="); named {
+			v.namespaceID = id
+		}
 		err := answer.failure()
 		if !errs.Is(err, errs.Unavailable) && !errs.Is(err, errs.Overloaded) || time.Since(began) > retryFor {
 			return err

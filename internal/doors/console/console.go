@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 )
@@ -73,6 +74,8 @@ type visit struct {
 	// Caller only picks the links and buttons that are shown. It is nil if the key could not be checked.
 	Caller               *access.Caller
 	Namespace, Ref, Path string
+	// namespaceID is that which the link was made in, or else that of the first answer. A name can be given again.
+	namespaceID string
 }
 
 func (d *door) handle(serve func(*visit) error) http.Handler {
@@ -83,7 +86,7 @@ func (d *door) handle(serve func(*visit) error) http.Handler {
 			return
 		}
 		v := &visit{door: d, w: w, r: r, Namespace: r.PathValue("name")}
-		v.Ref, v.Path = strings.TrimSpace(v.Value("at")), v.Value("path")
+		v.Ref, v.Path, v.namespaceID = strings.TrimSpace(v.Value("at")), v.Value("path"), v.Value("id")
 		err := v.identify()
 		if err == nil {
 			err = checkConditions(r)
@@ -113,12 +116,17 @@ func checkConditions(r *http.Request) error {
 func (v *visit) Value(name string) string { return v.r.Form.Get(name) }
 
 // Link returns the address of one of the namespace's pages, with those of the names and values that are not empty.
+// One that rests on a version's number or on an earlier page, and the form that pins, mean this namespace and no successor.
 func (v *visit) Link(page string, fields ...string) string {
 	link, query := url.URL{Path: Prefix + "ns/" + v.Namespace + "/" + page}, url.Values{}
 	for i := 0; i < len(fields); i += 2 {
 		if fields[i+1] != "" {
 			query.Set(fields[i], fields[i+1])
 		}
+	}
+	numbered := func(ref string) bool { return ref != "" && !names.IsName(ref) && !names.IsMoving(ref) }
+	if v.namespaceID != "" && (page == "pin" || query.Has("page") || numbered(query.Get("at")) || numbered(query.Get("from"))) {
+		query.Set("id", v.namespaceID)
 	}
 	// A query may hold slashes, and is easier to read with them.
 	link.RawQuery = strings.ReplaceAll(query.Encode(), "%2F", "/")
