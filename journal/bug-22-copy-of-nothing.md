@@ -7,8 +7,9 @@
 **The fix.** Such a change is accepted only once its source has been seen (`seekSource`). An entry that has not found a file says where it stopped, records no outcome, and the gateway sends the request again from there.
 At the folder's end it is `not_found`, and the transaction is unharmed. Letting the job fail would have been shorter, but would have ended a transaction for a mistyped path.
 
-If another writer adds files to that folder of the same transaction during the search, they may be missed, as by a listing of several pages.
+At first a second writer to the transaction could move a file behind the search, and a folder that was never empty was `not_found`. So a transaction counts the files that it gains, and a search of its own
+folder that finds nothing begins again if that count has changed (`TestAFileThatMovesBehindTheSearch…`).
 
 **The tests.** `TestAChangeToAnAbsentFolderIsNotFoundInATransactionHoweverLargeThatIsAtOtherVersions`. The model had an exception for this answer, which is gone; 154 of its 10,000 seeds search.
 
-**The cost.** One entry for every few thousand files that are passed over. Commands and results have a new field, and entries apply differently than before.
+**The cost.** One entry for every few thousand files that are passed over. While others keep writing to the transaction, such a folder that really is absent gives `overloaded`. Commands, results and transactions have new fields, and entries apply differently than before.

@@ -20,27 +20,33 @@ type outage struct {
 }
 
 // askFixed reads at a snapshot or a numbered version. What those hold never changes, but the snapshot can be removed and the
-// namespace deleted, which a replica may have missed. So the group is asked, and one replica's word is taken only in an outage.
+// namespace deleted, which a replica may have missed. So the leader is asked, and if it cannot answer, a majority of the replicas.
+// One replica's word is taken only in an outage.
 func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
 	known, _ := g.outages.Load(ns.Id)
 	last, _ := known.(outage)
+	led := false
 	if time.Since(last.seen) > outageMemory || g.meta.IsLed(ctx, ns.Id) {
 		if known != nil {
 			g.outages.Delete(ns.Id)
 		}
 		answer, _, err := g.meta.Query(ctx, ns, query)
-		if answer != nil || !errs.Is(err, errs.Unavailable) || g.meta.IsLed(ctx, ns.Id) {
+		if answer != nil || !errs.Is(err, errs.Unavailable) {
 			return answer, err
 		}
-		last.err = err
+		led, last.err = g.meta.IsLed(ctx, ns.Id), err
 	}
 	if ctx.Err() != nil {
 		return nil, last.err // The search was cut short, and so shows no outage.
 	}
-	g.outages.Store(ns.Id, outage{time.Now(), last.err})
-	answer := g.meta.QueryStale(ctx, ns, query)
+	if !led {
+		g.outages.Store(ns.Id, outage{time.Now(), last.err})
+	}
+	answer := g.meta.QueryStale(ctx, ns, query, led)
 	if answer == nil {
 		return nil, errs.From(last.err, errs.Unavailable).CloneVT()
+	} else if answer.Error != nil {
+		return answer, answer.Error
 	}
 	// The name may have a new owner, with other files under the same numbers, and only the root can rule that out.
 	meant := answer.KeepsName || query.GetLocate().GetEtag() != "" || sameOf(ctx).given(ns)

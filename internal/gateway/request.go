@@ -83,9 +83,12 @@ func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result,
 		if err != nil || !result.Error.GetInProgress() {
 			return result, err
 		}
-		if result.SeekFrom > command.GetCommit().GetSeekFrom() && command.GetCommit() != nil {
-			command.GetCommit().SeekFrom = result.SeekFrom
-			continue
+		if commit := command.GetCommit(); commit != nil {
+			// Any other answer has the search for a source begin again.
+			advanced := result.SeekFrom > commit.SeekFrom
+			if commit.SeekFrom, commit.SeekWrites = result.SeekFrom, result.SeekWrites; advanced {
+				continue
+			}
 		}
 		r.doubt = r.doubt || result.Error.Code == errs.Unknown
 		if !poll.again(ctx) {

@@ -33,7 +33,9 @@ type Request struct {
 	// The query wants this replica's own word, however stale, be it an error.
 	ThisReplica bool `protobuf:"varint,4,opt,name=this_replica,json=thisReplica,proto3" json:"this_replica,omitempty"`
 	// The command is new work from clients, which a leader with a long queue may refuse. Lease endings and upkeep are not.
-	Refusable     bool `protobuf:"varint,15,opt,name=refusable,proto3" json:"refusable,omitempty"`
+	Refusable bool `protobuf:"varint,15,opt,name=refusable,proto3" json:"refusable,omitempty"`
+	// With `this_replica`: the answer is to have `vouched_among`, if it can.
+	Vouch         bool `protobuf:"varint,140,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *Request) GetThisReplica() bool {
 func (x *Request) GetRefusable() bool {
 	if x != nil {
 		return x.Refusable
+	}
+	return false
+}
+
+func (x *Request) GetVouch() bool {
+	if x != nil {
+		return x.Vouch
 	}
 	return false
 }
@@ -233,14 +242,15 @@ var File_metapb_meta_proto protoreflect.FileDescriptor
 const file_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"\x11metapb/meta.proto\x12\n" +
-	"varve.meta\"\x95\x01\n" +
+	"varve.meta\"\xac\x01\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1f\n" +
 	"\vany_replica\x18\x03 \x01(\bR\n" +
 	"anyReplica\x12!\n" +
 	"\fthis_replica\x18\x04 \x01(\bR\vthisReplica\x12\x1c\n" +
-	"\trefusable\x18\x0f \x01(\bR\trefusable\"i\n" +
+	"\trefusable\x18\x0f \x01(\bR\trefusable\x12\x15\n" +
+	"\x05vouch\x18\x8c\x01 \x01(\bR\x05vouch\"i\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +

@@ -652,8 +652,9 @@ type Commit struct {
 	Transaction string                 `protobuf:"bytes,8,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The stores have not confirmed some block that the commit reuses. This is its answer, unless it has one for another reason.
 	Unconfirmed *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// The `seek_from` of the last attempt's result.
+	// The `seek_from` and `seek_writes` of the last attempt's result.
 	SeekFrom      string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
+	SeekWrites    uint64 `protobuf:"varint,140,opt,name=seek_writes,json=seekWrites,proto3" json:"seek_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +736,13 @@ func (x *Commit) GetSeekFrom() string {
 		return x.SeekFrom
 	}
 	return ""
+}
+
+func (x *Commit) GetSeekWrites() uint64 {
+	if x != nil {
+		return x.SeekWrites
+	}
+	return 0
 }
 
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
@@ -1945,6 +1953,8 @@ type Result struct {
 	TooLarge bool `protobuf:"varint,6,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
 	// With an error: a change to a folder, in a transaction, has found no file before this path. The request may be sent again to look on.
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
+	// The transaction's `writes` when that search began.
+	SeekWrites uint64 `protobuf:"varint,140,opt,name=seek_writes,json=seekWrites,proto3" json:"seek_writes,omitempty"`
 	// For Advance: collection had more to do than one piece.
 	More bool `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
 	// For the command's `also_reserve`.
@@ -2026,6 +2036,13 @@ func (x *Result) GetSeekFrom() string {
 		return x.SeekFrom
 	}
 	return ""
+}
+
+func (x *Result) GetSeekWrites() uint64 {
+	if x != nil {
+		return x.SeekWrites
+	}
+	return 0
 }
 
 func (x *Result) GetMore() bool {
@@ -4239,14 +4256,18 @@ type Answer struct {
 	// The query has read a branch, so its answer counts only if it is fresh.
 	Branch bool `protobuf:"varint,84,opt,name=branch,proto3" json:"branch,omitempty"`
 	// The namespace has had a snapshot, so no other will ever have its name.
-	KeepsName   bool                      `protobuf:"varint,90,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`
-	Inspection  *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
-	Inventories *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
-	Lost        *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
-	Recodables  *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
-	Objects     *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
-	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
-	Held        *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
+	KeepsName bool `protobuf:"varint,90,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`
+	// With an error: the namespace is deleted or the snapshot removed, which is so however stale the replica.
+	Withdrawn bool `protobuf:"varint,140,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The group's voters, if nothing that this replica has yet to apply withdraws what was read.
+	VouchedAmong []uint64                  `protobuf:"fixed64,141,rep,packed,name=vouched_among,json=vouchedAmong,proto3" json:"vouched_among,omitempty"`
+	Inspection   *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	Inventories  *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
+	Lost         *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
+	Recodables   *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
+	Objects      *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
+	Weak         *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
+	Held         *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
 	Voters        []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	References    *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
@@ -4387,6 +4408,20 @@ func (x *Answer) GetKeepsName() bool {
 		return x.KeepsName
 	}
 	return false
+}
+
+func (x *Answer) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Answer) GetVouchedAmong() []uint64 {
+	if x != nil {
+		return x.VouchedAmong
+	}
+	return nil
 }
 
 func (x *Answer) GetInspection() *Inspection {
@@ -4802,7 +4837,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xaf\x02\n" +
+	"\x02op\"\xd1\x02\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -4812,7 +4847,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aoptions\x18\a \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12 \n" +
 	"\vtransaction\x18\b \x01(\tR\vtransaction\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1b\n" +
-	"\tseek_from\x18Z \x01(\tR\bseekFromJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12 \n" +
+	"\vseek_writes\x18\x8c\x01 \x01(\x04R\n" +
+	"seekWritesJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
@@ -4891,13 +4928,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xf9\x03\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\x9b\x04\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
 	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1b\n" +
-	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x12\n" +
+	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12 \n" +
+	"\vseek_writes\x18\x8c\x01 \x01(\x04R\n" +
+	"seekWrites\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x123\n" +
 	"\breserved\x18( \x01(\v2\x17.varve.namespace.ResultR\breserved\x12,\n" +
 	"\x05lease\x18\x04 \x01(\v2\x16.varve.namespace.LeaseR\x05lease\x12\x1d\n" +
@@ -5085,7 +5124,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xea\b\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xaf\t\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -5103,7 +5142,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05renew\x18\r \x01(\bR\x05renew\x12\x16\n" +
 	"\x06branch\x18T \x01(\bR\x06branch\x12\x1d\n" +
 	"\n" +
-	"keeps_name\x18Z \x01(\bR\tkeepsName\x12;\n" +
+	"keeps_name\x18Z \x01(\bR\tkeepsName\x12\x1d\n" +
+	"\twithdrawn\x18\x8c\x01 \x01(\bR\twithdrawn\x12$\n" +
+	"\rvouched_among\x18\x8d\x01 \x03(\x06R\fvouchedAmong\x12;\n" +
 	"\n" +
 	"inspection\x18\x0e \x01(\v2\x1b.varve.namespace.InspectionR\n" +
 	"inspection\x12>\n" +

@@ -285,6 +285,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Protection = m.Protection
 	r.Transaction = m.Transaction
 	r.SeekFrom = m.SeekFrom
+	r.SeekWrites = m.SeekWrites
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -841,6 +842,7 @@ func (m *Result) CloneVT() *Result {
 	r := new(Result)
 	r.TooLarge = m.TooLarge
 	r.SeekFrom = m.SeekFrom
+	r.SeekWrites = m.SeekWrites
 	r.More = m.More
 	r.Reserved = m.Reserved.CloneVT()
 	r.Lease = m.Lease.CloneVT()
@@ -1821,6 +1823,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Renew = m.Renew
 	r.Branch = m.Branch
 	r.KeepsName = m.KeepsName
+	r.Withdrawn = m.Withdrawn
 	r.Inspection = m.Inspection.CloneVT()
 	r.Inventories = m.Inventories.CloneVT()
 	r.Recodables = m.Recodables.CloneVT()
@@ -1901,6 +1904,11 @@ func (m *Answer) CloneVT() *Answer {
 			}
 		}
 		r.Places = tmpContainer
+	}
+	if rhs := m.VouchedAmong; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VouchedAmong = tmpContainer
 	}
 	if rhs := m.Lost; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
@@ -2648,6 +2656,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeekWrites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeekWrites))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.SeekFrom) > 0 {
 		i -= len(m.SeekFrom)
@@ -4017,6 +4032,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeekWrites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeekWrites))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.SeekFrom) > 0 {
 		i -= len(m.SeekFrom)
@@ -6457,6 +6479,29 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VouchedAmong) > 0 {
+		for iNdEx := len(m.VouchedAmong) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VouchedAmong[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VouchedAmong)*8))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.Withdrawn {
+		i--
+		if m.Withdrawn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.KeepsName {
 		i--
 		if m.KeepsName {
@@ -7560,6 +7605,9 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SeekWrites != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeekWrites))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8106,6 +8154,9 @@ func (m *Result) SizeVT() (n int) {
 	l = len(m.SeekFrom)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SeekWrites != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeekWrites))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9246,6 +9297,12 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.KeepsName {
 		n += 3
+	}
+	if m.Withdrawn {
+		n += 3
+	}
+	if len(m.VouchedAmong) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.VouchedAmong)*8)) + len(m.VouchedAmong)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10906,6 +10963,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SeekFrom = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekWrites", wireType)
+			}
+			m.SeekWrites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeekWrites |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13921,6 +13997,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SeekFrom = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekWrites", wireType)
+			}
+			m.SeekWrites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeekWrites |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20141,6 +20236,78 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsName = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withdrawn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withdrawn = bool(v != 0)
+		case 141:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.VouchedAmong = append(m.VouchedAmong, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.VouchedAmong) == 0 {
+					m.VouchedAmong = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.VouchedAmong = append(m.VouchedAmong, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchedAmong", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

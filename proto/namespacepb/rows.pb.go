@@ -1721,8 +1721,10 @@ type Transaction struct {
 	// That of its last attempt to commit.
 	OnConflict string `protobuf:"bytes,33,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
 	// The paths that its last conflict listed, in order, and the head at that time.
-	Contested     []string `protobuf:"bytes,34,rep,name=contested,proto3" json:"contested,omitempty"`
-	ContestedAt   uint64   `protobuf:"varint,35,opt,name=contested_at,json=contestedAt,proto3" json:"contested_at,omitempty"`
+	Contested   []string `protobuf:"bytes,34,rep,name=contested,proto3" json:"contested,omitempty"`
+	ContestedAt uint64   `protobuf:"varint,35,opt,name=contested_at,json=contestedAt,proto3" json:"contested_at,omitempty"`
+	// It rises whenever a long transaction gains a file.
+	Writes        uint64 `protobuf:"varint,140,opt,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1886,6 +1888,13 @@ func (x *Transaction) GetContested() []string {
 func (x *Transaction) GetContestedAt() uint64 {
 	if x != nil {
 		return x.ContestedAt
+	}
+	return 0
+}
+
+func (x *Transaction) GetWrites() uint64 {
+	if x != nil {
+		return x.Writes
 	}
 	return 0
 }
@@ -2580,7 +2589,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xc5\x05\n" +
+	" \x01(\x04R\x0eforTransaction\"\xde\x05\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2602,7 +2611,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\von_conflict\x18! \x01(\tR\n" +
 	"onConflict\x12\x1c\n" +
 	"\tcontested\x18\" \x03(\tR\tcontested\x12!\n" +
-	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\"9\n" +
+	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x12\x17\n" +
+	"\x06writes\x18\x8c\x01 \x01(\x04R\x06writes\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +

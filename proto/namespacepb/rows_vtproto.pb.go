@@ -527,6 +527,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Branch = m.Branch
 	r.OnConflict = m.OnConflict
 	r.ContestedAt = m.ContestedAt
+	r.Writes = m.Writes
 	if rhs := m.Pinned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2238,6 +2239,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Writes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Writes))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ContestedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContestedAt))
 		i--
@@ -3629,6 +3637,9 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.ContestedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContestedAt))
+	}
+	if m.Writes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Writes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8142,6 +8153,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContestedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Writes", wireType)
+			}
+			m.Writes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Writes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -91,7 +91,16 @@ func (c *Client) QueryAny(ctx context.Context, ns *clusterpb.Namespace, query *p
 
 // QueryReplica asks one replica, once, what its own rows say. They may be stale, and its group is not woken.
 func (c *Client) QueryReplica(ctx context.Context, ns *clusterpb.Namespace, replica uint64, query *pb.Query) (*pb.Answer, error) {
-	s := c.search(kindQuery, &metapb.Request{Group: ns.Id, Body: encode(query), ThisReplica: true}, "namespace "+ns.Name, nil)
+	answer, err := c.queryReplica(ctx, ns, replica, query, false)
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// queryReplica gives an answer that is an error as both.
+func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, replica uint64, query *pb.Query, vouch bool) (*pb.Answer, error) {
+	s := c.search(kindQuery, &metapb.Request{Group: ns.Id, Body: encode(query), ThisReplica: true, Vouch: vouch}, "namespace "+ns.Name, nil)
 	s.asked = consensus.ReplicaID(replica)
 	defer s.dropLate()
 	reply, err := s.ask(ctx, patience)
@@ -103,7 +112,7 @@ func (c *Client) QueryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 		return nil, err
 	}
 	if answer.Error != nil {
-		return nil, answer.Error
+		return answer, answer.Error
 	}
 	if !fitsQuery(answer, query) {
 		return nil, s.misfit()

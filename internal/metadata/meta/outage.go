@@ -2,10 +2,12 @@ package meta
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -103,20 +105,43 @@ func (s *Server) look(ctx context.Context, c call) {
 	}()
 }
 
-// QueryStale returns the answer of the first replica that has one, however far behind it is, or nil. That a replica has
-// not got something proves nothing, and nor does what it has of a branch.
-func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) *pb.Answer {
+// QueryStale reads a snapshot or a version from the replicas' own rows, or returns nil. If the group is led, its majority may have
+// withdrawn that, so a majority must vouch for it. If not, one replica's word is taken, unless another knows that it is
+// withdrawn: that is then the answer's error. Otherwise that a replica has not got something proves nothing, and nor does what
+// it has of a branch.
+func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, led bool) (found *pb.Answer) {
 	replicas := c.maps.Map().Leaders(ns.Id)
 	if len(replicas) == 0 {
 		replicas = ns.Replicas
 	}
+	replicas = slices.DeleteFunc(slices.Clone(replicas), c.suspect)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan *pb.Answer, len(replicas))
 	for _, replica := range replicas {
-		if c.suspect(replica) {
-			continue
-		}
-		if answer, err := c.QueryReplica(ctx, ns, replica, query); err == nil && !answer.Branch {
+		go func() {
+			answer, _ := c.queryReplica(ctx, ns, replica, query, led) // A replica that fails has no answer.
+			if answer != nil && !slices.Contains(answer.VouchedAmong, replica) {
+				answer.VouchedAmong = nil // It is no voter, as far as it knows.
+			}
+			answers <- answer
+		}()
+	}
+	vouched := map[string]int{}
+	for range replicas {
+		switch answer := <-answers; {
+		case answer.GetWithdrawn():
 			return answer
+		case answer == nil || answer.Error != nil || answer.Branch:
+		case led && len(answer.VouchedAmong) > 0:
+			voters := fmt.Sprint(slices.Sorted(slices.Values(answer.VouchedAmong)))
+			if vouched[voters]++; vouched[voters] > len(answer.VouchedAmong)/2 {
+				return answer
+			}
+		case !led && found == nil:
+			found = answer
+			time.AfterFunc(lookTimeout, cancel) // The others have so long to object.
 		}
 	}
-	return nil
+	return found
 }

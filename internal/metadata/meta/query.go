@@ -108,7 +108,15 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 	if err := query.UnmarshalVT(c.Body); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed query: %v", err)
 	}
-	return s.answer(c.Group, query)
+	var voters []uint64
+	if c.Vouch {
+		voters = s.host.Vouch(c.Group, func(entry []byte) bool { return namespace.MayWithdraw(entry, query) })
+	}
+	answer, err := s.answer(c.Group, query)
+	if err == nil {
+		answer.VouchedAmong = voters
+	}
+	return answer, err
 }
 
 // Ask is Client.QueryReplica for this node's own replica.

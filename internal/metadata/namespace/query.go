@@ -54,7 +54,7 @@ func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.A
 	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}}
 	q.loggedMs, q.answer.KeepsName = max(loggedMs, q.header.LoggedMs), q.header.HadSnapshot
 	if err := q.run(asked); err != nil {
-		return &pb.Answer{Error: errs.From(err, errs.Invalid)}
+		return &pb.Answer{Error: errs.From(err, errs.Invalid), Withdrawn: q.withdrawn(asked)}
 	}
 	return q.answer
 }

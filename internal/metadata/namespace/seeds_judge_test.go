@@ -31,7 +31,7 @@ func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
 	}
 	if result.GetSeekFrom() != "" {
 		command = command.CloneVT()
-		command.GetCommit().SeekFrom = result.SeekFrom
+		command.GetCommit().SeekFrom, command.GetCommit().SeekWrites = result.SeekFrom, result.SeekWrites
 		return s.deliver(command)
 	}
 	return result

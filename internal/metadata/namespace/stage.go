@@ -129,6 +129,7 @@ func (p *plan) addSome(changes []*pb.Change) (left []*pb.Change, err error) {
 // seekSource is nil if a change that is to be a client's job has a file to take, or needs none. A job cannot say not_found,
 // since its request has been answered, and to fail would cost the transaction all that it has written. The folder may have
 // any number of files at other versions, so each attempt looks at a piece of it, and says where the next goes on.
+// If that folder is the transaction's own, another writer may have put a file behind the search, which then shows nothing.
 func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	change, p := commit.Changes[0].Change, s.planFor(lease, piecesPerEntry)
 	if change.GetRestore() != nil || change.GetDelete().GetMissingOk() || change.GetCopy().GetMissingOk() {
@@ -138,15 +139,22 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	if err != nil {
 		return failed(err)
 	}
+	t, writes := lease.Transaction, commit.SeekWrites
+	if commit.SeekFrom == "" {
+		writes = t.Writes
+	}
 	w := source.walk(sourcePath(change), commit.SeekFrom)
 	defer w.close()
 	for next, first := w.peek(), w.peek(); next != ""; next = w.peek() {
 		if p.full(next, first) {
-			return &pb.Result{SeekFrom: next, Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
+			return &pb.Result{SeekFrom: next, SeekWrites: writes, Error: errs.From(errBusy(t.Ref), errs.Overloaded)}
 		}
 		if w.take(next) != nil {
 			return nil
 		}
+	}
+	if writes != t.Writes && sourceRef(change) == "" {
+		return failed(errBusy(t.Ref))
 	}
 	return failed(errNoSuchPath(sourcePath(change)))
 }
@@ -252,6 +260,7 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 			}
 			if e.after != nil {
 				e.after.UnixMs = s.unixMs
+				t.Writes++
 			}
 			rewrite(t, path, old, intent, e.conditional)
 		case old.GetFile() != nil && e.after != nil:

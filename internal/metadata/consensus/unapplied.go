@@ -1,0 +1,51 @@
+package consensus
+
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxUnappliedBytes bounds what one call of Vouch reads.
+const maxUnappliedBytes = 64 << 20
+
+// Vouch returns the group's voters, if this replica has applied every change of members in its log, and every command there
+// that matters to the caller. Otherwise, or if it may have forgotten entries, it returns nil.
+//
+// A majority holds each committed entry. So if a majority of the same voters vouch, a View that each takes afterwards has
+// all that matters of what was committed before they were asked, however far behind they are with the rest.
+func (h *Host) Vouch(group uint64, matters func(command []byte) bool) (voters []uint64) {
+	r, err := h.running(group)
+	if err != nil {
+		return nil
+	}
+	voters, entries := r.unapplied()
+	for _, e := range entries {
+		switch kind := e.GetType(); {
+		case kind == entryCheckpoint:
+		case kind != raftpb.EntryNormal, len(e.GetData()) > 0 && matters(e.GetData()):
+			return nil
+		}
+	}
+	return voters
+}
+
+// unapplied returns the voters that the rows have, and all of the log after the rows, or else nothing.
+func (r *replica) unapplied() (voters []uint64, entries []*raftpb.Entry) {
+	h, group := r.host, r.group
+	defer h.lock(group)() // Nobody drops or replaces the log meanwhile.
+	if cmp.Or(h.stopped(), r.stopped()) != nil || r.unsettled.Load() {
+		return nil, nil
+	}
+	applied, err := h.readApplied(group)
+	if err != nil {
+		return nil, nil
+	}
+	log := h.log.Reader(group)
+	if last, _ := log.LastIndex(); last > applied.Index {
+		if entries, err = log.Entries(applied.Index+1, last+1, maxUnappliedBytes); err != nil || uint64(len(entries)) < last-applied.Index {
+			return nil, nil
+		}
+	}
+	return applied.Voters, entries
+}
