@@ -29,6 +29,7 @@ const (
 
 // IsLed reports whether a namespace has a leader that this node, or one of a few others, can reach just now. That tells an
 // outage from a cut that parts only this node from the majority. It waits for no election.
+// Silence is taken for an outage, so it goes by the links that are kept open, and that no shard holds up.
 func (c *Client) IsLed(ctx context.Context, group uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
@@ -45,7 +46,7 @@ func (c *Client) IsLed(ctx context.Context, group uint64) bool {
 	look(func() bool { return c.findsLeader(ctx, group) })
 	for _, peer := range c.others() {
 		look(func() bool {
-			data, err := c.net.Call(ctx, peer, transport.Calls, kindLook, &metapb.Request{Group: group})
+			data, err := c.net.Call(ctx, peer, transport.Control, kindLook, &metapb.Request{Group: group})
 			reply := &metapb.Reply{}
 			return err == nil && reply.UnmarshalVT(data) == nil && !reply.Elsewhere
 		})
@@ -75,7 +76,7 @@ func (c *Client) findsLeader(ctx context.Context, group uint64) bool {
 	for i, replica := range replicas {
 		calls.Go(func() {
 			s := c.search(kindQuery, &metapb.Request{Group: group, Body: encode(query)}, "", nil)
-			s.asked = consensus.ReplicaID(replica)
+			s.asked, s.lane = consensus.ReplicaID(replica), transport.Control
 			defer s.dropLate()
 			replies[i], _ = s.ask(ctx, lookTimeout) // A replica that fails has no reply.
 		})

@@ -27,6 +27,7 @@ const (
 // search takes one request round a group's replicas until one answers it.
 type search struct {
 	*Client
+	lane     transport.Lane
 	kind     transport.Kind
 	request  *metapb.Request
 	name     string
@@ -47,7 +48,7 @@ type search struct {
 }
 
 func (c *Client) search(kind transport.Kind, request *metapb.Request, name string, replicas []uint64) *search {
-	return &search{Client: c, kind: kind, request: request, name: name, replicas: replicas}
+	return &search{Client: c, lane: transport.Calls, kind: kind, request: request, name: name, replicas: replicas}
 }
 
 // lookAgain finds where the group is now, since the caller's record may be from before it moved. So may this node's
