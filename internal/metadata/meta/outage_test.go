@@ -3,7 +3,6 @@ package meta
 import (
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 func TestALaneOfCallsThatCarriesNothingIsNoOutage(t *testing.T) {
@@ -25,9 +25,10 @@ func TestALaneOfCallsThatCarriesNothingIsNoOutage(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	mesh, maps := transporttest.New(t, 2), cluster.NewCache()
-	held, release := make(chan struct{}), make(chan struct{})
-	mesh.Net(1).Handle(transport.KindStore, func(transport.Peer, []byte, transport.Reply) { close(held); <-release })
+	const tries = 10
+	mesh, maps := transporttest.New(t, 2+tries), cluster.NewCache()
+	held, release := make(chan struct{}, tries), make(chan struct{})
+	mesh.Net(1).Handle(transport.KindStore, func(transport.Peer, []byte, transport.Reply) { held <- struct{}{}; <-release })
 	s, err := Open(Config{FS: vfs.NewMem(), Dir: "/meta", Net: mesh.Net(1), Maps: maps, Log: slog.New(slog.DiscardHandler), MaxLogBytes: 1 << 20})
 	check(s, err)
 	defer s.Close()
@@ -39,14 +40,18 @@ func TestALaneOfCallsThatCarriesNothingIsNoOutage(t *testing.T) {
 	check(settings, err)
 	client, create := NewClient(mesh.Net(2), maps), &clusterpb.CreateNamespace{Id: 7, Name: "tiles", Settings: settings}
 	check(client.Root(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}))
+	_, _, err = client.Query(t.Context(), maps.Map().NamespaceByID(7), &pb.Query{Op: &pb.Query_List{List: &pb.List{}}})
+	check(nil, err)
 
-	pending, err := mesh.Net(2).Begin(founders[0].Peer(), transport.Calls, transport.KindStore, &metapb.Request{})
-	check(pending, err)
-	defer pending.Drop()
-	<-held
-	for deadline := time.Now().Add(30 * time.Second); !client.IsLed(t.Context(), 7); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("no leader is found")
+	// A look has little time, so a busy machine may miss one. Each try is another node's, since a dead link is soon replaced.
+	for node := uint32(3); node < 3+tries; node++ {
+		pending, err := mesh.Net(node).Begin(founders[0].Peer(), transport.Calls, transport.KindStore, &metapb.Request{})
+		check(pending, err)
+		<-held
+		led := NewClient(mesh.Net(node), maps).IsLed(t.Context(), 7)
+		if pending.Drop(); led {
+			return
 		}
 	}
+	t.Fatal("no leader is found")
 }
