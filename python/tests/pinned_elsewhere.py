@@ -12,4 +12,6 @@ with client.pinned("tiles/file") as pinned:
     client._session.change("tiles", "DeleteNamespace", {"name": "tiles"}, "")
     client.create_namespace("tiles")
     client.publish("tiles", [varve.Put("file", b"new")])
-    subprocess.run([sys.executable, "-c", "import sys, varve; print(varve.Client().read(sys.argv[1]).decode())", pinned], check=False)
+    subprocess.run(
+        [sys.executable, "-c", "import sys, varve; print(varve.Client().read(sys.argv[1]).decode())", pinned], check=False
+    )
