@@ -4257,14 +4257,18 @@ type Answer struct {
 	// The query has read a branch, so its answer counts only if it is fresh.
 	Branch bool `protobuf:"varint,84,opt,name=branch,proto3" json:"branch,omitempty"`
 	// The namespace has had a snapshot, so no other will ever have its name.
-	KeepsName   bool                      `protobuf:"varint,90,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`
-	Inspection  *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
-	Inventories *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
-	Lost        *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
-	Recodables  *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
-	Objects     *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
-	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
-	Held        *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
+	KeepsName bool `protobuf:"varint,90,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`
+	// With an error: the namespace is deleted or the snapshot removed, which is so however stale the replica.
+	Withdrawn bool `protobuf:"varint,140,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The group's voters, if nothing that this replica has yet to apply withdraws what was read.
+	VouchedAmong []uint64                  `protobuf:"fixed64,141,rep,packed,name=vouched_among,json=vouchedAmong,proto3" json:"vouched_among,omitempty"`
+	Inspection   *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	Inventories  *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
+	Lost         *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
+	Recodables   *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
+	Objects      *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
+	Weak         *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
+	Held         *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
 	Voters        []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	References    *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
@@ -4405,6 +4409,20 @@ func (x *Answer) GetKeepsName() bool {
 		return x.KeepsName
 	}
 	return false
+}
+
+func (x *Answer) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Answer) GetVouchedAmong() []uint64 {
+	if x != nil {
+		return x.VouchedAmong
+	}
+	return nil
 }
 
 func (x *Answer) GetInspection() *Inspection {
@@ -5105,7 +5123,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xea\b\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xaf\t\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -5123,7 +5141,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05renew\x18\r \x01(\bR\x05renew\x12\x16\n" +
 	"\x06branch\x18T \x01(\bR\x06branch\x12\x1d\n" +
 	"\n" +
-	"keeps_name\x18Z \x01(\bR\tkeepsName\x12;\n" +
+	"keeps_name\x18Z \x01(\bR\tkeepsName\x12\x1d\n" +
+	"\twithdrawn\x18\x8c\x01 \x01(\bR\twithdrawn\x12$\n" +
+	"\rvouched_among\x18\x8d\x01 \x03(\x06R\fvouchedAmong\x12;\n" +
 	"\n" +
 	"inspection\x18\x0e \x01(\v2\x1b.varve.namespace.InspectionR\n" +
 	"inspection\x12>\n" +

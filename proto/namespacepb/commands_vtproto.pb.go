@@ -1823,6 +1823,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Renew = m.Renew
 	r.Branch = m.Branch
 	r.KeepsName = m.KeepsName
+	r.Withdrawn = m.Withdrawn
 	r.Inspection = m.Inspection.CloneVT()
 	r.Inventories = m.Inventories.CloneVT()
 	r.Recodables = m.Recodables.CloneVT()
@@ -1903,6 +1904,11 @@ func (m *Answer) CloneVT() *Answer {
 			}
 		}
 		r.Places = tmpContainer
+	}
+	if rhs := m.VouchedAmong; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VouchedAmong = tmpContainer
 	}
 	if rhs := m.Lost; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
@@ -6478,6 +6484,29 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VouchedAmong) > 0 {
+		for iNdEx := len(m.VouchedAmong) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VouchedAmong[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VouchedAmong)*8))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.Withdrawn {
+		i--
+		if m.Withdrawn {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.KeepsName {
 		i--
 		if m.KeepsName {
@@ -9273,6 +9302,12 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.KeepsName {
 		n += 3
+	}
+	if m.Withdrawn {
+		n += 3
+	}
+	if len(m.VouchedAmong) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.VouchedAmong)*8)) + len(m.VouchedAmong)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20207,6 +20242,78 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsName = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withdrawn", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withdrawn = bool(v != 0)
+		case 141:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.VouchedAmong = append(m.VouchedAmong, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.VouchedAmong) == 0 {
+					m.VouchedAmong = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.VouchedAmong = append(m.VouchedAmong, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchedAmong", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
