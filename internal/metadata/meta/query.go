@@ -14,6 +14,8 @@ import (
 const (
 	queryWorkers      = 16
 	maxWaitingQueries = 8192
+	// pageTime ends a page early, so that it comes while its search still waits.
+	pageTime = slowPatience / 2
 )
 
 func (s *Server) runQueries(ctx context.Context) {
@@ -135,6 +137,7 @@ func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
 		return nil, err
 	}
 	defer rows.Close()
+	rows.SetDue(time.Now().Add(pageTime))
 	// An idle log's time stands still, while request IDs are born and leases age by this one.
 	loggedMs := uint64(0)
 	if r := s.replica(group); r != nil {

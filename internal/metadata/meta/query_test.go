@@ -39,6 +39,10 @@ type trio struct {
 	runs  atomic.Int64
 	// Each sync takes so long.
 	syncs atomic.Int64
+	// Each read of the tables' files takes so long.
+	reads atomic.Int64
+	// proposals have reached a leader.
+	proposals atomic.Int64
 }
 
 // door is a listener for pipes.
@@ -98,6 +102,9 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 		if op.Kind == errorfs.OpFileSyncData && strings.HasPrefix(op.Path, "/meta/log/") {
 			time.Sleep(time.Duration(g.syncs.Load()))
 		}
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+			time.Sleep(time.Duration(g.reads.Load()))
+		}
 		return nil
 	}))
 	s, err := Open(Config{FS: disk, Dir: "/meta", Net: n, Maps: cluster.NewCache(), Log: slog.New(slog.DiscardHandler), MaxLogBytes: 1 << 20})
@@ -107,6 +114,12 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 	if err != nil {
 		g.t.Fatal(err)
 	}
+	s.handle(kindPropose, func(c call) {
+		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
+			g.proposals.Add(1)
+		}
+		s.propose(c)
+	})
 	// An answer is sent by the worker that made it, so a delay there is a query that takes long.
 	s.handle(kindQuery, func(c call) {
 		send := c.reply

@@ -88,7 +88,7 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostR
 	cursor := rows.Scan(from, tables.After(from[:1]))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
-		if len(page.Files) == defaultPageFiles || rows.Work() > maxPageWork {
+		if len(page.Files) == defaultPageFiles || spent(rows) && !bytes.Equal(cursor.Key(), from) {
 			page.Next = bytes.Clone(cursor.Key())
 			return page
 		}

@@ -28,8 +28,9 @@ func (t tree) log(q *pb.Log) (*varvepb.LogResponse, error) {
 		return nil, err
 	}
 	page, limit := &varvepb.LogResponse{}, min(cmp.Or(int(q.GetLimit()), defaultPageEntries), maxPageEntries)
-	for version := min(t.at, cmp.Or(q.GetFrom(), t.at)); version > 0 && (version >= t.header.Oldest || version == t.at); {
-		if len(page.Entries) == limit || t.rows.Work() > maxPageWork {
+	first := min(t.at, cmp.Or(q.GetFrom(), t.at))
+	for version := first; version > 0 && (version >= t.header.Oldest || version == t.at); {
+		if len(page.Entries) == limit || spent(t.rows) && version != first {
 			page.Next = version
 			break
 		}
@@ -132,7 +133,7 @@ func (t tree) diff(before tree, q *pb.Diff) (*varvepb.DiffResponse, error) {
 	page, limit := &varvepb.DiffResponse{FromVersion: before.at, ToVersion: t.at}, pageFiles(q.GetLimit())
 	compare(before, t, prefix, from, func(path string, a, b *pb.File) bool {
 		same := sameContent(timeless(a), timeless(b)) || isMarker(path)
-		if !same && len(page.Differences) == limit || t.rows.Work() > maxPageWork && path != from {
+		if !same && len(page.Differences) == limit || spent(t.rows) && path != from {
 			page.Next = []byte(path)
 			return false
 		}

@@ -152,7 +152,7 @@ func (t tree) listObjects(q *pb.ListObjects) (*pb.Listing, error) {
 	}
 	defer w.close()
 	for path := w.peek(); path != "" && !page.More; path = w.peek() {
-		if page.More = t.rows.Work() > maxPageWork && page.After != q.After; !page.More {
+		if page.More = spent(t.rows) && page.After != q.After; !page.More {
 			page.visit(w, path)
 		}
 	}

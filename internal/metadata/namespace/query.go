@@ -30,6 +30,9 @@ const (
 	listedBlockBytes = 64
 )
 
+// spent says that a page should end, if it has got anywhere. On a slow disk, its work may take longer than anyone waits.
+func spent(rows *tables.Reader) bool { return rows.Work() > maxPageWork || rows.Overdue() }
+
 // query is the answering of one.
 type query struct {
 	rows     *tables.Reader
@@ -204,7 +207,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 	defer w.close()
 	for path := w.peek(); path != ""; path = w.peek() {
 		file := w.take(path)
-		if file != nil && len(page.Files) == limit || path != from && (t.rows.Work() > maxPageWork || blocks > maxPageBlocks) {
+		if file != nil && len(page.Files) == limit || path != from && (spent(t.rows) || blocks > maxPageBlocks) {
 			page.Next = []byte(path)
 			break
 		}

@@ -170,7 +170,7 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 // hasRoom ends the page before a block if it is full. A page always gets past the file or the block that it begins at.
 func (p *referencePage) hasRoom(path string, block int) bool {
 	moved := path != p.from || block > int(p.fromBlock) || p.ChangesDone > 0
-	if p.More = moved && (len(p.Packs) >= maxPagePacks || len(p.known.touched) > maxPageBlocks || p.rows.Work() > maxPageWork); p.More {
+	if p.More = moved && (len(p.Packs) >= maxPagePacks || len(p.known.touched) > maxPageBlocks || spent(p.rows)); p.More {
 		p.From, p.FromBlock = path, uint32(block)
 	}
 	return !p.More

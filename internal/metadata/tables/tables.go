@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -54,6 +55,7 @@ type Reader struct {
 	key   []byte
 	err   error
 	work  int
+	due   time.Time // of a view, if it has been set
 	// reads have reached Pebble, and misses are the lookups among them that found nothing.
 	reads, misses uint64
 }
@@ -69,6 +71,12 @@ func (r *Reader) Err() error {
 // Work counts the reads, cursor moves and writes so far, and one more for each bytesPerWork decoded. It
 // follows from the rows alone, so it is the same on every replica, and can bound what an entry does.
 func (r *Reader) Work() int { return r.work }
+
+// SetDue gives a view a time by which its user should have ended. Nothing that applies an entry may have one.
+func (r *Reader) SetDue(due time.Time) { r.due = due }
+
+// Overdue reports whether that time has passed. Reads go on all the same.
+func (r *Reader) Overdue() bool { return !r.due.IsZero() && time.Now().After(r.due) }
 
 // Uncounted leaves some reads out of Work. It is for those that only fill a cache, and so differ between replicas.
 func (r *Reader) Uncounted(read func()) {
