@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -38,8 +39,10 @@ func stronger(settings *varvepb.Settings, stores *stores, row *pb.Pack, blockByt
 }
 
 // weak goes through a page of the packs, and keeps those of their live blocks that should be stronger.
-func (s *surveyor) weak(h *pb.Header) *pb.Weak {
+// It does not get past a pack that only stores which are written off keep from that, since no pass would follow their return.
+func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	stores, from := loadStores(s.rows), s.Weak
+	allBack := stores.withNoneWrittenOff()
 	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex}
 	packs := s.rows.Scan(packKey(from.Pack), tables.After(tableKey(tablePacks)))
 	defer packs.Close()
@@ -49,13 +52,34 @@ func (s *surveyor) weak(h *pb.Header) *pb.Weak {
 			start.Offset = from.Offset
 		}
 		schemeFor := func(bytes uint32) *block.Scheme { return stronger(h.Settings, &stores, row, bytes) }
-		if s.rows.Work() > maxPageWork {
+		heldUp := func(bytes uint32) bool {
+			return schemeFor(bytes) == nil && stronger(h.Settings, &allBack, row, bytes) != nil
+		}
+		waits := heldUp(1) || heldUp(block.MaxBytes)
+		if waits && len(s.places) == 0 {
+			return nil, errs.New(errs.Unavailable, "stronger packs would not survive a zone until the stores that are written off have come back or been replaced")
+		}
+		if waits || s.rows.Work() > maxPageWork {
 			found.Next = start
 		} else if schemeFor(1) != nil || schemeFor(block.MaxBytes) != nil {
 			found.Next = s.addWeak(found, row, start, schemeFor)
 		}
 	}
-	return found
+	return found, nil
+}
+
+// withNoneWrittenOff is for asking what would be if those stores came back.
+func (s *stores) withNoneWrittenOff() stores {
+	back := stores{byNode: map[uint32]*pb.Store{}}
+	for node, store := range s.byNode {
+		if store.WrittenOff {
+			store = store.CloneVT()
+			store.WrittenOff = false
+		}
+		back.byNode[node] = store
+	}
+	back.count()
+	return back
 }
 
 // addWeak returns where to go on if the pack's blocks did not all fit.

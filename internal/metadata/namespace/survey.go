@@ -36,7 +36,7 @@ func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, answer *pb.Answer) 
 	case q.GetRecodable() != nil:
 		answer.Recodables = s.recodable(h.Settings)
 	case q.GetWeak() != nil:
-		answer.Weak = s.weak(h)
+		answer.Weak, answer.Error = s.weak(h)
 	default:
 		s.rewritable(h)
 	}
