@@ -11,5 +11,12 @@ unless it loses the lead. If time runs out all the same, the error says that a r
 
 **Cost.** A write to a group whose leader lives and cannot commit ends after 10 s, not 4. No format changed.
 
-**Still open.** A query that needs over 10 s always fails, with an error that says so. No fix was tried: every call is to end in bounded time, so its answer would have to outlive the call.
+**Small commits were still sent twice.** They go in batches, by `Client.Start`, which gave its first call up after 1.5 s: a slow leader was sent 40 batches 80 times, which doubled the work that had made it slow.
+That call now stays out too, at the cost of a goroutine for each batch (not measured). `TestBatchesAreSentOnceAndAnsweredWhileSyncsAreSlowerThanAnAttempt`.
+
+**Queries over 10 s.** A page was bounded by the rows that it read, and on a slow disk those took longer than a search lasts. A page of a listing (S3's too), a diff, a log, the lost files or a commit's references
+now also ends after 5 s, once it has got past its first entry. So a slow disk gives more and shorter pages. `TestAListingOnASlowDiskComesInPagesThatEachEndInTime` and `TestPagesThatAreOverdueEndEarlyAndStillGetThroughEverything`.
+
+**Still open.** A query that has no such pages (a file's places, a census, upkeep's scans), or a single step of a page, still fails whenever it needs over 10 s, with an error that says so.
+Every call is to end in bounded time, so its answer would have to outlive the call, and would be stale for any caller that began later. That was not built.
 `TestAQueryThatNeedsLongerThanASearchLastsIsAnsweredAtLast` is expected to fail.

@@ -26,15 +26,16 @@ func (c *Client) Start(ns *clusterpb.Namespace, command *pb.Command, done func(*
 		go finish()
 		return
 	}
-	c.net.Go(leader.Peer(), transport.Calls, kindPropose, s.request, attemptTimeout, func(data []byte, err error) {
+	// Like any other, this call stays out if it is slow. A second copy would double the work of a leader that is behind.
+	if pending, err := c.net.Begin(leader.Peer(), transport.Calls, kindPropose, s.request); err == nil {
+		s.late = append(s.late, lateCall{pending, leader})
+	}
+	go func() {
 		s.asked = leader
-		reply, err := s.hear(data, err)
-		if s.first = (&attempt{reply, err}); err == nil && !reply.Elsewhere {
-			finish()
-		} else {
-			go finish()
-		}
-	})
+		reply, err := s.ask(context.Background(), attemptTimeout)
+		s.first = &attempt{reply, err}
+		finish()
+	}()
 }
 
 // attempt is what came of asking one replica.
