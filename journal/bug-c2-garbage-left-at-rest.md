@@ -10,6 +10,6 @@ Each of the first four has a test that fails without its fix. Which of them thos
 3. What is missed waits for the slow sweep, which rested three times as long as a pass took: a round of about a minute for 7,000 shards under `varve dev`. A store of up to 16,384 shards now rests for one life of a lease.
    `TestOnlyALargeStoreRestsLongBetweenSweeps`.
 4. A swap that got no answer in time counted as failed, and doubled the rest before the next round, up to 20 s. Mostly it had been applied. It now leaves the usual rest. `TestASwapInDoubtDoesNotLengthenTheRest`.
-5. The check took as final an audit that ended after its deadline, though it had begun before. The last is now the first to begin after it. The deadline is the same.
+5. The check took as final an audit that ended after its deadline, though it had begun before. The last now begins at the deadline, which is the same: no rest, and no audit of the usual length, runs past it.
 
 **Cost.** Leaders, and not followers, answer the sweep that follows a double failure, and it waits for a majority. A small store asks up to four times as many questions at rest. No format changed.

@@ -1,7 +1,7 @@
 # Bug C8. Tests that wanted a fast machine
 
-**`TestReadersNeverSeePartOfACommit`** wanted 100 commits of one writer, and 200 checks, within 90 s. That is a rate, which Varve does not promise and the test is not about.
-It wants the same counts and makes the same checks, and now fails if 90 s pass with no commit, or no check.
+**`TestReadersNeverSeePartOfACommit`** wants 100 commits of one writer, and 200 checks, within 90 s. It missed that on a very crowded host, when nine packages of clusters ran at once; they now run four at a time.
+A bound of 90 s on each step was tried, and taken back, since a writer a hundred times slower would have passed. The test is as it was. On four cores shared with three runs of the fault test, it still made about 200 commits in 140 s.
 
 **`TestAReceiptIsReplacedWhenTheMapOvertakesIt`** once never saw nine stores sync, under the race detector. Its one write had to make the gateway's first dials, which time out after a few seconds, and a write that has lost four of twelve stores fails.
 It now has its links first, and is otherwise the same. The failure's log does not show the write's error, so this cause is likely and not proven.

@@ -75,10 +75,10 @@ func (r *Recorder) awaitExactRest(ctx context.Context, d ClientDoor, deadline ti
 
 func (r *Recorder) awaitCollection(ctx context.Context, d ClientDoor, deadline time.Time, neededBytes *uint64) error {
 	var before Usage
-	wasClear := false
-	for ; ; time.Sleep(RestPoll) {
+	for wasClear, longest := false, time.Duration(0); ; time.Sleep(restBeforeLook(time.Until(deadline), longest)) {
 		// An audit takes a while, and one that began in time says nothing of how things stood when that was up.
-		isLast := time.Now().After(deadline)
+		began := time.Now()
+		isLast := !began.Before(deadline)
 		r.dropBranches(ctx, d)
 		show, audit := r.ask(ctx, d, kindShow, Call{Expect: ExpectSuccess}), r.ask(ctx, d, kindAudit, Call{Expect: ExpectSuccess})
 		if show.Code != CodeOK || audit.Code != CodeOK {
@@ -94,8 +94,16 @@ func (r *Recorder) awaitCollection(ctx context.Context, d ClientDoor, deadline t
 			usage.AtRest = true
 			return err
 		}
-		before, wasClear = *usage, isClear
+		before, wasClear, longest = *usage, isClear, max(longest, time.Since(began))
 	}
+}
+
+// restBeforeLook has the last look begin when the time is up, and not after a rest or another look that runs past that.
+func restBeforeLook(left, longestLook time.Duration) time.Duration {
+	if left < RestPoll+2*longestLook {
+		return left
+	}
+	return RestPoll
 }
 
 // ReadBack records the namespace's final state: every version's listing, every file at the version that wrote it,

@@ -174,17 +174,9 @@ func runLedgers(s *scene.Scene, ledgers []*ledger) {
 		}
 	}
 	for _, l := range ledgers {
-		l.await(ctx, s.T, "commit", &l.confirmed, l.generations)
-		l.await(ctx, s.T, "check", &l.checks, 200)
-	}
-}
-
-// await bounds the time for each step towards a count. How many a second there are depends on the machine.
-func (l *ledger) await(ctx context.Context, t testing.TB, what string, count *atomic.Int64, want int) {
-	t.Helper()
-	for seen := count.Load(); int(seen) < want && ctx.Err() == nil; seen = count.Load() {
-		harness.Eventually(t, "another "+what+" of "+l.folder, func() error {
-			return unless(count.Load() > seen || ctx.Err() != nil, "there were %d of %d", seen, want)
+		harness.Eventually(s.T, "commits and checks of "+l.folder, func() error {
+			done := int(l.confirmed.Load()) >= l.generations && l.checks.Load() >= 200
+			return unless(done || ctx.Err() != nil, "there were %d and %d", l.confirmed.Load(), l.checks.Load())
 		})
 	}
 }
