@@ -4,6 +4,6 @@
 
 **Fix.** The reclaimer ends such a segment, and then retires it like any other.
 
-**Test.** `TestARestartWithALimitBelowTheOldSegmentsSizeStillTakesEntries`.
+**Test.** `TestARestartWithALimitBelowTheOldSegmentsSizeStillTakesEntries`, and `TestRestartsWithALowerLimitTakeEntriesHoweverFullTheOldLogWas` with a crash and a follower that is behind.
 
 **Cost.** None. No format changed.
