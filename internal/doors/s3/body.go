@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/versity/versitygw/s3api/utils"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -34,6 +36,8 @@ const (
 	xmlBytesHeld      = 10 * maxXMLBytes
 	xmlDecodersAtOnce = 2
 	maxXMLPieces      = 120_000
+	// No document of S3's that is taken here nests half as deep.
+	maxXMLDepth = 16
 )
 
 // body is an object's bytes on their way in. It reports its end only if it had its length, signature and checksums.
@@ -64,6 +68,9 @@ func newBody(from io.Reader, size int64, contentMD5, algorithm, checksum string)
 
 // openBody returns the request's own. Its checksum is by the given algorithm, if the request names none.
 func (r *request) openBody(algorithm string) (*body, error) {
+	if r.Method == http.MethodPut && r.key != "" && r.ProtoMajor == 1 && r.ContentLength == 0 && r.Header["Content-Length"] == nil {
+		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength) // Whatever follows it would be left out of the object.
+	}
 	from, size, err := r.payload()
 	if err != nil {
 		return nil, err
@@ -95,9 +102,12 @@ func (r *request) openBody(algorithm string) (*body, error) {
 func (r *request) payload() (from io.Reader, size int64, err error) {
 	r.incoming = patient.Body(r.w, r.Request)
 	from, size = r.incoming, r.ContentLength
-	switch payload := r.Header.Get(headerPayload); {
+	switch payload, decoded := r.Header.Get(headerPayload), r.Header.Get("X-Amz-Decoded-Content-Length"); {
 	case utils.IsStreamingPayload(payload):
 		from, size, err = r.decodeChunks(from)
+	case decoded != "" && decoded != strconv.FormatInt(size, 10):
+		// The lines around its chunks would be stored as the object's bytes.
+		err = invalidArgument("a body in chunks needs a %s that begins with STREAMING-", headerPayload)
 	case payload == "" || utils.IsUnsignedPaylod(payload):
 	case utils.IsSpecialPayload(payload):
 		err = notImplemented("%s", payload)
@@ -161,7 +171,7 @@ func (r *request) readXML(document any) error {
 	if b.size > maxXMLBytes {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
-	// A document that is small, or only announced, holds no share. A large one is allocated once.
+	// A document that is small, or only announced, holds no share. A large one borrows its memory.
 	text, err := io.ReadAll(io.LimitReader(b, smallXMLBytes))
 	if b.end == nil {
 		flow, held := admission.Flow{Key: r.caller.Name()}, b.size
@@ -173,24 +183,49 @@ func (r *request) readXML(document any) error {
 		}
 		defer r.xmlBytes.Give(flow, held)
 		r.incoming.Stalled = r.dropStalledXML
-		buffer := bytes.NewBuffer(append(make([]byte, 0, held+bytes.MinRead), text...))
-		_, err = buffer.ReadFrom(io.LimitReader(b, maxXMLBytes+1-b.read))
+		room, err := r.xmlBuffers.Get(r.ctx, int(held)+bytes.MinRead+1)
+		if err != nil {
+			return err
+		}
+		defer r.xmlBuffers.Put(room)
+		buffer := bytes.NewBuffer(append(room[:0], text...))
+		_, _ = buffer.ReadFrom(io.LimitReader(b, maxXMLBytes+1-b.read)) // The body keeps its failure, for its verdict.
 		text = buffer.Bytes()
 	}
 	if len(text) > maxXMLBytes || bytes.Count(text, []byte("<"))+bytes.Count(text, []byte("=")) > maxXMLPieces {
 		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
 	}
-	if err = b.verdict(err); err != nil || len(text) == 0 {
+	// The key may have been revoked while the document came.
+	if err = cmp.Or(b.verdict(err), r.caller.May(r.ctx, access.Write, r.namespace)); err != nil || len(text) == 0 {
 		return err
 	}
 	if r.xmlDecoders.Acquire(r.ctx, 1) != nil {
 		return errs.New(errs.Unavailable, "the client has gone")
 	}
 	defer r.xmlDecoders.Release(1)
-	if xml.Unmarshal(text, document) != nil {
+	if xml.NewTokenDecoder(&shallow{from: xml.NewDecoder(bytes.NewReader(text))}).Decode(document) != nil {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	return nil
+}
+
+// shallow ends a document that nests too deep. The decoder would keep a hundred bytes for each of its open elements.
+type shallow struct {
+	from  *xml.Decoder
+	depth int
+}
+
+func (s *shallow) Token() (xml.Token, error) {
+	token, err := s.from.RawToken()
+	switch token.(type) {
+	case xml.StartElement:
+		if s.depth++; s.depth > maxXMLDepth {
+			return nil, errors.New("the document nests too deep")
+		}
+	case xml.EndElement:
+		s.depth--
+	}
+	return token, err
 }
 
 func (d *door) dropStalledXML() error {
