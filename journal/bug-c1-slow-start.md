@@ -17,3 +17,11 @@ So did a restart after 75 s of commits that each walked a folder and ended in a 
 
 **Cost.** A busy node writes its tables back more often, in smaller files, and its five generations in memory then hold fewer rows. That was not measured.
 Commits behind an entry that takes over 2.5 s to apply are refused and retried. A call that fails may end one attempt after its budget. No format changed.
+
+**The fault itself, seen under stress.** Six runs of the test, three at a time on four cores, all passed, but in one a namespace gave no answer for 17 s of the 30 allowed. Its leader was paused 35 s after
+another replica had restarted. That one still lagged, won the election, and kept the lead for 13 s before it handed over; the third then answered at once. The logs do not say why, and the code allows two reasons:
+
+5. Every sick replica left the election to others for the same 2 s, so when both lagged the worse could win. Each now adds a third of its lag, up to 6 s. `TestOfTwoSickReplicasTheOneThatLagsLessStandsFirst`.
+6. One long batch counted against a follower for 10 s after it had caught up. It now counts for as long again as it took. `TestALongApplyCountsAgainstAFollowerForOnlyAsLongAgain`.
+
+If only the replica that lags can win, the election comes up to 6 s later, which it spends in applying.

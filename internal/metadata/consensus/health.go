@@ -151,7 +151,7 @@ func (r *replica) handOverIfSick() {
 
 // electionClockRuns reports whether this tick brings a replica that does not lead nearer to campaigning.
 func (r *replica) electionClockRuns() bool {
-	if r.belowFloor() || r.unsyncedBallots.Load() > 0 || r.trouble() >= sickTicks && r.silentTicks < deferTicks {
+	if r.belowFloor() || r.unsyncedBallots.Load() > 0 || r.trouble() >= sickTicks && r.silentTicks < deferTicks+r.lagDeferral() {
 		// Raft refuses its vote while it believes in a leader, and with its clock stopped it would go on believing.
 		if r.leader != 0 && r.silentTicks >= electionTicks {
 			_ = r.raft.ForgetLeader() // It cannot fail.

@@ -31,7 +31,14 @@ func (r *replica) tickLag() {
 	if r.commit > r.seen.Index {
 		r.lag.committed(r.commit, r.host.loop.ticks)
 	}
+	// A long apply counts against a replica so that a leader as slow may finish too. One that has had as long again is slower.
+	if w := &r.applies; w.outstanding == 0 && r.host.loop.ticks-w.worstAt > w.worst {
+		w.worst = 0
+	}
 }
+
+// lagDeferral makes the one that lags least the first to stand, when all are sick. The others could answer nothing in that time anyway.
+func (r *replica) lagDeferral() int { return int(min(r.lagTicks()/3, 3*deferTicks)) }
 
 func (r *replica) lagTicks() uint64 {
 	if len(r.lag.marks) == 0 {
