@@ -60,6 +60,12 @@ func (r *Recorder) AwaitCollection(ctx context.Context, d ClientDoor) error {
 	return r.awaitCollection(ctx, d, time.Now().Add(r.run.config.RestBound), nil)
 }
 
+// AwaitRestBound is AwaitCollection for a run that goes on, and so can have no second look after its read-back. Bytes that
+// stand still may yet be released, so it is the look at the end of the time that counts.
+func (r *Recorder) AwaitRestBound(ctx context.Context, d ClientDoor) error {
+	return r.awaitCollection(ctx, d, time.Now().Add(r.run.config.RestBound), new(^uint64(0)))
+}
+
 // awaitExactRest follows the read-back, which tells to the byte what the namespace needs. If it kept more when it seemed
 // to be at rest, it gets what is left of its time.
 func (r *Recorder) awaitExactRest(ctx context.Context, d ClientDoor, deadline time.Time) {

@@ -88,7 +88,7 @@ func (r *run) startJobs(jobsOf func(namespace int) check.Jobs) (stop func()) {
 // awaitCollection requires clean audits, so nothing may be left to repair.
 func (r *run) awaitCollection() {
 	r.eachNamespace(func(ctx context.Context, rec *check.Recorder) {
-		if err := rec.AwaitCollection(ctx, r.patient); err != nil {
+		if err := rec.AwaitRestBound(ctx, r.patient); err != nil {
 			r.t.Error(err)
 		}
 	})
