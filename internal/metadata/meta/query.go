@@ -15,6 +15,8 @@ import (
 const (
 	queryWorkers      = 16
 	maxWaitingQueries = 8192
+	// pageTime ends a page early, so that it comes while its search still waits.
+	pageTime = slowPatience / 2
 )
 
 func (s *Server) runQueries(ctx context.Context) {
@@ -147,6 +149,7 @@ func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
 		return nil, err
 	}
 	defer rows.Close()
+	rows.SetDue(time.Now().Add(pageTime))
 	if list := query.GetListHeld(); list.GetLoggedAfter() != 0 {
 		entries, err := s.host.CommandsAfter(group, list.LoggedAfter)
 		held := namespace.HeldInLog(rows, entries, list.Node)
