@@ -83,12 +83,9 @@ func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result,
 		if err != nil || !result.Error.GetInProgress() {
 			return result, err
 		}
-		if commit := command.GetCommit(); commit != nil {
-			// Any other answer has the search for a source begin again.
-			advanced := result.SeekFrom > commit.SeekFrom
-			if commit.SeekFrom = result.SeekFrom; advanced {
-				continue
-			}
+		if result.SeekFrom > command.GetCommit().GetSeekFrom() && command.GetCommit() != nil {
+			command.GetCommit().SeekFrom = result.SeekFrom
+			continue
 		}
 		r.doubt = r.doubt || result.Error.Code == errs.Unknown
 		if !poll.again(ctx) {
