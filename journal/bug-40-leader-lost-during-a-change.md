@@ -22,3 +22,7 @@ To send learners only committed entries would do for the first two, but Raft wou
 `TestGroupThatLosesOnlyItsLeaderDuringARemovalElectsAnother` and `TestLeaderThatCrashesDuringARemovalLeavesAGroupThatElectsAgain`. Without the fix each ends with no leader.
 
 **Cost.** A promotion reaches the newcomer one or two round trips later, or a few heartbeats in a quiet group. Refused votes, probes and answers use fields of the message that were empty.
+
+**What the fix broke at first.** Lent entries came without a commit index. A voter that had missed a whole move then held two changes of members, and knew neither to be committed.
+The leaver elected it by the members before both, beside a leader of the members after, and commits were lost. The lender's commit index now comes with the entries, as it does with any append.
+`TestReplicaThatIsLentTwoChangesDoesNotLeadByTheMembersBeforeThem` elects a leader that lacks a commit without that.

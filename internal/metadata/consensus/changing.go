@@ -69,13 +69,16 @@ func (r *replica) lend(probe, answer *consensuspb.Message) {
 	}
 	entries, err := r.entries.Entries(probe.Index+1, last+1, maxAppendBytes)
 	if err == nil {
-		answer.Index, answer.LogTerm, answer.Entries = probe.Index, probe.LogTerm, wireEntries(entries)
+		answer.Index, answer.LogTerm, answer.Entries, answer.Commit = probe.Index, probe.LogTerm, wireEntries(entries), r.commit
 	}
 }
 
 // borrow takes such entries as an append that came late. They only lengthen the log, and are acknowledged to no one.
+//
+// The commit index must come with them. A log with two changes of members knows that the first is committed, or its
+// replica could be elected by a majority of the members before both, which need not meet one of the members after.
 func (r *replica) borrow(m *consensuspb.Message) {
-	if len(m.Entries) == 0 || r.inRecovery() || !r.mayLead() {
+	if len(m.Entries) == 0 || m.Commit == 0 || r.inRecovery() || !r.mayLead() {
 		return
 	}
 	r.drain() // The end of the log must be current.
@@ -83,7 +86,7 @@ func (r *replica) borrow(m *consensuspb.Message) {
 		return
 	}
 	r.step(raftMessage(&consensuspb.Message{
-		Type: int32(raftpb.MsgApp), From: standIn, To: m.To, Term: r.term, Index: m.Index, LogTerm: m.LogTerm, Entries: m.Entries,
+		Type: int32(raftpb.MsgApp), From: standIn, To: m.To, Term: r.term, Index: m.Index, LogTerm: m.LogTerm, Entries: m.Entries, Commit: m.Commit,
 	}))
 	_ = r.raft.ForgetLeader() // It cannot fail.
 }

@@ -232,3 +232,50 @@ func TestReplicaInRecoveryAsksAgainALearnerThatHasSinceBecomeAVoter(t *testing.T
 	s.deliverAll()
 	s.verify(1, 1, 4)
 }
+
+// Node 3 misses a whole move, and is lent its entries by the voter that left. If it did not learn that they are committed,
+// the two would be a majority of the first members, beside a majority of the last.
+func TestReplicaThatIsLentTwoChangesDoesNotLeadByTheMembersBeforeThem(t *testing.T) {
+	s := newStillStage(t, 4, 1, 2, 3)
+	s.addLearner(4, id(4))
+	s.stop(3)
+	s.proposeChange(raftpb.ConfChangeAddNode, id(4))
+	s.eventually("all have applied the promotion", func() bool {
+		s.inside(1, func(r *replica) { r.host.loop.tick() })
+		return s.fresh(1, 1) == nil && !slices.ContainsFunc([]int{1, 2, 4}, func(n int) bool { return len(s.status(n, 1).Voters) < 4 })
+	})
+	s.deliver(func(l letter) bool { return l.asks() || l.to == 2 || l.to == 4 })
+	removal := s.proposeChange(raftpb.ConfChangeRemoveNode, id(2))
+	acks := []letter{s.awaitAck(2, removal), s.awaitAck(4, removal)}
+	s.restart(3, true)
+	s.eventually("recovery ends", func() (ended bool) {
+		s.inside(3, func(r *replica) {
+			if ended = !r.inRecovery(); !ended {
+				r.askAgain()
+			}
+		})
+		return ended
+	})
+	s.deliver(func(l letter) bool { return (l.from == 1 || l.from == 4) == (l.to == 1 || l.to == 4) })
+	for _, ack := range acks {
+		s.deliverLate(ack)
+	}
+	s.tellOfCommit(2, removal)
+	s.eventually("the leaver applies its removal", func() bool { return len(s.status(2, 1).Voters) == 3 })
+	must(t, s.propose(1, 1, 0))
+
+	s.inside(3, (*replica).askAgain)
+	s.eventually("node 3 is lent the move", func() bool { return s.lastIndex(3) == removal })
+	for range 10 * electionTicks {
+		for n := 2; n <= 3; n++ {
+			s.inside(n, func(r *replica) { r.host.loop.tick() })
+		}
+		s.connect() // A round trip.
+	}
+	if s.host(3).Elections() > 0 {
+		t.Fatalf("node 3 was elected with %d of %d commands", s.applied(3), s.applied(1))
+	}
+	s.deliverAll()
+	s.awaitAllInStep()
+	s.verify(1, 1, 3, 4)
+}
