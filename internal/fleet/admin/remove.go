@@ -53,8 +53,8 @@ func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*
 func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, node *clusterpb.Node) (*clusterpb.Node, error) {
 	rollback.GiveUp(ctx, f.net, m, cluster.Peer(node))
 	if _, err := f.meta.Refresh(ctx); err != nil {
-		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for node %s, unless it speaks again, "+
-			"but the root does not answer yet; it is safe to ask again", node.Name)
+		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for node %s, but the root does not answer yet. "+
+			"The node is removed when the root goes on, unless it speaks first or they restart; it is safe to ask again", node.Name)
 	}
 	if now := f.maps.Map().Current(cluster.Peer(node)); now != nil {
 		return now, nil

@@ -71,6 +71,9 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 	default:
 		return nil, errs.New(errs.Overloaded, "too many nodes are joining through %s", m.Address)
 	}
+	if err := m.checkSuccession(ctx, application.Join.GetNode()); err != nil {
+		return nil, err
+	}
 	result, err := m.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_Join{Join: application.Join}})
 	if err != nil {
 		return nil, err
@@ -80,6 +83,27 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 		return nil, errs.New(errs.Unavailable, "the join has not reached the map at %s yet", m.Address)
 	}
 	return &membershippb.Admission{Disk: result.Disk, Map: current.Since(0)}, nil
+}
+
+// checkSuccession refuses a disk that would take the place of one which a group needs beside a voter that has just died.
+// The root checks the same by its marks, and says so itself.
+func (m *Member) checkSuccession(ctx context.Context, node *clusterpb.Node) error {
+	if m.Maps.Map().NodeNamed(node.GetName()) == nil {
+		return nil
+	}
+	if _, err := m.Meta.Refresh(ctx); err != nil {
+		return err
+	}
+	current := m.Maps.Map()
+	holder := current.NodeNamed(node.GetName())
+	if holder == nil || holder.DiskId == node.DiskId || !holder.Down && holder.Address != node.Address || current.NeededBy(holder) != "" {
+		return nil
+	}
+	if group := m.Meta.NeededNow(current, holder); group != "" {
+		return errs.New(errs.Unavailable, "node %s has an empty, old or damaged disk, but %s would lose its majority for good "+
+			"without the old one, unless nodes that do not answer return", holder.Name, group)
+	}
+	return nil
 }
 
 // seek greets other nodes by address for as long as links cannot do the job. It also does so at each start,

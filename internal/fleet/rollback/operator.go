@@ -29,7 +29,7 @@ const callTries = 5
 
 // GiveUp takes the operator's word that an incarnation is gone for good straight to the root's replicas, since the
 // root may be the very group that waits for it. They keep it only for that wait, so call it before each attempt to
-// have the root record it.
+// have the root record it. One that goes on by it sees to that too.
 func GiveUp(ctx context.Context, net *transport.Net, m *cluster.Map, gone transport.Peer) {
 	peers := convert(m.Leaders(cluster.RootGroup), func(id uint64) transport.Peer { return consensus.ReplicaID(id).Peer() })
 	callAll(ctx, net, slices.DeleteFunc(peers, func(peer transport.Peer) bool { return peer == gone }), kindGiveUp, toWire(gone))
@@ -49,6 +49,37 @@ func (w *Witness) handleGiveUp(_ transport.Peer, request []byte, reply transport
 		host.GiveUp(cluster.RootGroup, fromWire(gone))
 	}
 	reply(nil, nil)
+}
+
+// DoneWithout is that of consensus.Directory.
+func (w *Witness) DoneWithout(peer transport.Peer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !slices.Contains(w.doneWithout, peer) {
+		w.doneWithout = append(w.doneWithout, peer)
+	}
+}
+
+// finishRemovals has the root record the words that it has gone on by. The operator's request may have ended long before,
+// while the root waited for another node too, and a member that the root has done without must not come back as a voter.
+func (w *Witness) finishRemovals(ctx context.Context) {
+	for pause(ctx, lookEvery) {
+		m := w.Maps.Map()
+		w.mu.Lock()
+		w.doneWithout = slices.DeleteFunc(w.doneWithout, func(peer transport.Peer) bool { return replaced(m, peer) })
+		peers := slices.Clone(w.doneWithout)
+		w.mu.Unlock()
+		for _, peer := range peers {
+			node := m.Current(peer)
+			if node == nil {
+				continue // This node's map is behind.
+			}
+			removal := &clusterpb.RemoveNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Force: true}
+			if _, err := w.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_RemoveNode{RemoveNode: removal}}); err != nil {
+				w.Log.Debug("cannot remove a node that the root has done without yet", "peer", peer, "error", err)
+			}
+		}
+	}
 }
 
 // Wait is a replica that rule 8 keeps from voting.

@@ -84,6 +84,8 @@ type Witness struct {
 	freshEpoch uint64
 	// vacated are voters of the root at whose addresses other disks ask for their names.
 	vacated map[transport.Peer]bool
+	// doneWithout are those that the root's replica here has passed over on an operator's word, until they are removed.
+	doneWithout []transport.Peer
 }
 
 // Open reads the ledger, and answers other nodes from then on. It fails with a membership.RolledBack if the disk is
@@ -123,6 +125,7 @@ func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.S
 	group.Go(func() error { w.haveChecked(ctx, shards); return nil })
 	group.Go(func() error { w.reachRoot(ctx); return nil })
 	group.Go(func() error { w.findVacated(ctx); return nil })
+	group.Go(func() error { w.finishRemovals(ctx); return nil })
 	return group.Wait()
 }
 

@@ -116,7 +116,12 @@ func (m *Machine) join(batch *tables.Batch, join *clusterpb.Join) (*clusterpb.Di
 // NeededBy names a group that would have no working majority without a node's replica, or returns "". The node may
 // then not give its replicas up: a voter that is down may never return, and one that is setting aside will not.
 func (m *Map) NeededBy(node *clusterpb.Node) string {
-	return m.groupNeeding(node, func(other *clusterpb.Node) bool { return !other.GetDown() && !other.GetSettingAside() })
+	return m.NeededAmong(node, func(*clusterpb.Node) bool { return true })
+}
+
+// NeededAmong is NeededBy for one who knows more than the marks, and counts only the nodes that pass a test as well.
+func (m *Map) NeededAmong(node *clusterpb.Node, counts func(*clusterpb.Node) bool) string {
+	return m.groupNeeding(node, func(other *clusterpb.Node) bool { return !other.GetDown() && !other.GetSettingAside() && counts(other) })
 }
 
 // groupNeeding counts only those other replicas that are not lost, and whose nodes pass a test.

@@ -181,10 +181,33 @@ func (r *replica) review() {
 	if second.newest.before(first.newest) {
 		second.newest, second.holder = first.newest, first.holder
 	}
-	if r.inRecovery() {
+	if r.ownUp(witnesses); r.inRecovery() {
 		r.endRecovery(max(first.term, second.term), second.newest)
 	} else if r.floor = second.newest; r.belowFloor() && r.silentTicks >= electionTicks {
 		r.publishStanding([]ReplicaID{second.holder})
+	}
+}
+
+// ownUp tells the directory of those who would still be waited for, if an operator had not given them up.
+func (r *replica) ownUp(witnesses []ReplicaID) {
+	q, directory := r.inquiry, r.host.config.Directory
+	if len(q.givenUp) == 0 {
+		return
+	}
+	var passed []transport.Peer
+	voters := r.voters()
+	for _, id := range voters {
+		if !slices.Contains(witnesses, id) && !q.noLog[id] && !directory.LostDisk(r.group, id) {
+			passed = append(passed, id.Peer())
+		}
+	}
+	if len(voters) == 1 && r.inRecovery() {
+		_, passed = directory.Current()
+	}
+	for _, peer := range passed {
+		if q.givenUp[peer] && peer != r.id.Peer() {
+			directory.DoneWithout(peer)
+		}
 	}
 }
 

@@ -38,6 +38,8 @@ type Directory interface {
 	// Current reports whether other nodes have found nothing against this disk, and Voters is as new as their word.
 	// If not, it names those that have yet to speak, if there are any.
 	Current() (current bool, silent []transport.Peer)
+	// DoneWithout hears that a replica has gone on without a peer, on nothing but the word of GiveUp.
+	DoneWithout(peer transport.Peer)
 }
 
 // noDirectory is that of a host whose owner knows nothing.
@@ -49,9 +51,10 @@ func (noDirectory) Left(uint64, ReplicaID) bool       { return false }
 func (noDirectory) LostDisk(uint64, ReplicaID) bool   { return false }
 func (noDirectory) Checked() bool                     { return true }
 func (noDirectory) Current() (bool, []transport.Peer) { return true, nil }
+func (noDirectory) DoneWithout(transport.Peer)        {}
 
 // GiveUp takes an operator's word that a peer is gone and has stopped, for a group that may be waiting for it.
-// The word serves that one wait, and is void as soon as the peer is heard from.
+// The word serves that one wait, and is void as soon as the peer is heard from. The Directory is told if it is used.
 func (h *Host) GiveUp(group uint64, gone transport.Peer) {
 	h.inbox.post(func() {
 		if r := h.replica(group); r != nil && r.inquiry != nil && len(r.inquiry.givenUp) < maxAsked {

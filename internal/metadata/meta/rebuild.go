@@ -109,9 +109,9 @@ func votes(m *cluster.Map, group uint64, replica *clusterpb.Replica) bool {
 }
 
 // askLeave returns nil once the root has allowed this node to give up its replicas. Two damaged nodes that each
-// judged by the map could each count on the other. The look at the map here only spares the root's log.
+// judged by the map could each count on the other. The root goes by the marks, so the others are asked first.
 func (b *rebuilder) askLeave(ctx context.Context, m *cluster.Map) error {
-	if group := m.NeededBy(m.Node(b.net.Self().Node)); group != "" {
+	if group := b.root.NeededNow(m, m.Node(b.net.Self().Node)); group != "" {
 		return fmt.Errorf("%s has no majority without this node", group)
 	}
 	return b.mark(ctx, m, true)

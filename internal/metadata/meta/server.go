@@ -30,6 +30,7 @@ import (
 const (
 	kindPropose = transport.KindMeta + iota
 	kindQuery
+	kindPresent // nothing, answered by nothing
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -99,6 +100,7 @@ func Open(c Config) (*Server, error) {
 	}
 	s.handle(kindPropose, s.propose)
 	s.handle(kindQuery, s.query)
+	s.net.Handle(kindPresent, s.handlePresent)
 	return s, nil
 }
 

@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/internal/node"
+)
+
+// The removal gets no answer, since the root waits for another node too. That one then returns, or is removed in its turn.
+func TestANodeThatTheRootHasDoneWithoutIsRemoved(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"returns", "is removed too"} {
+		t.Run("the other "+fate, func(t *testing.T) {
+			o := newOutage(t, "abcab")
+			disks := o.end(true, o.everyone()...)
+			gone, other := disks[0], *diskOf(disks, o.nonVoters()[0])
+			o.run(slices.DeleteFunc(disks, func(disk node.Config) bool { return disk.Name == gone.Name || disk.Name == other.Name })...)
+			o.awaitNamedWait("tiles")
+			via := o.nodes[o.voters[1]]
+			remove := func(name string) error {
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				_, err := o.client(via).RemoveNode(ctx, name, client.RemoveOptions{Force: true})
+				return err
+			}
+			if err := remove(gone.Name); client.Code(err) != client.Unknown {
+				t.Fatalf("the first removal: %v", err)
+			}
+			if fate == "returns" {
+				o.run(other)
+			} else {
+				o.await("the other is removed", func() bool { return remove(other.Name) == nil })
+			}
+			o.await("the first is no member", func() bool {
+				m := o.mapAt(via)
+				record := m.NodeNamed(gone.Name)
+				return m.Epoch() > 0 && (record == nil || record.Removed)
+			})
+			o.commit(via.Name)
+		})
+	}
+}
+
+// One voter is destroyed, and no mark says so yet. Another comes back with its volume not mounted. If it were admitted,
+// its disk would count no more, and the group would never have a majority again.
+func TestAnEmptyDiskIsNotAdmittedBesideADeadVoterThatIsNotMarkedDown(t *testing.T) {
+	o := newOutageWith(t, "abcab", 4*patience)
+	disks := o.end(true, o.voters[:2]...)
+	unmounted := disks[0]
+	unmounted.FS, unmounted.Join = disktest.New(), []string{o.voters[2] + ":1"}
+	o.run(unmounted)
+	o.await("its join is refused", func() bool {
+		if record := o.mapAt(o.nodes[o.voters[2]]).NodeNamed(unmounted.Name); record.GetIncarnation() > 1 {
+			t.Fatalf("it was admitted: %v", record)
+		}
+		_, body := o.request("GET", o.nodes[unmounted.Name], "/readyz")
+		return strings.Contains(body, "namespace tiles would lose its majority")
+	})
+	o.end(true, unmounted.Name)
+	disks[1].FS, disks[1].Join = disktest.New(), unmounted.Join
+	o.run(disks...)
+	o.commit(unmounted.Name)
+}
