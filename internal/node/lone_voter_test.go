@@ -178,3 +178,38 @@ func TestALoneVoterWhoseMetaFolderIsFromBeforeItsGroupGrewDoesNotLeadAlone(t *te
 	o.heal()
 	o.commit("n1")
 }
+
+// The one node that reaches the image is one that it has down, and that has no mark of it, as most in a large cluster have none.
+func TestAnImageThatHasLedAloneGivesItsMapToNoNodeThatKnowsOfALaterRoot(t *testing.T) {
+	o := newLoneOutage(t, downAfter)
+	o.growTo(2)
+	second := o.stopSeen("n2")
+	o.await("it is marked down", func() bool { return o.mapAt(o.nodes["n1"]).NodeNamed("n2").GetDown() })
+	image := o.stopSeen("n1")
+	o.run(copyOf(image), second)
+	o.growTo(3)
+	o.commit("n1")
+	o.await("both watchers know of the run", func() bool { return o.watchersKnow("n1") })
+	o.end(true, "n1")
+	second = o.stopSeen("n2")
+	must(t, second.FS.Remove("/node/ledger"))
+	o.cutOff("n1")
+	o.run(image, second)
+	for i := range o.mapAt(o.nodes["n3"]).Epoch() + 10 {
+		o.await("it makes a namespace", func() bool {
+			_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), fmt.Sprint("more", i), client.CreateOptions{})
+			return err == nil || client.Code(err) == client.Conflict
+		})
+	}
+	o.sever(func(a, b string) bool { return a == "n1" && b == "n3" })
+	o.await("the image is found out", func() bool {
+		if m := o.mapAt(o.nodes["n2"]); len(m.Root()) == 1 && m.Namespace("more0") != nil {
+			t.Fatal("n2 has taken the image's map")
+		}
+		standing := o.greet(o.nodes["n1"], "")
+		return standing != nil && standing.ClusterId == ""
+	})
+	o.heal()
+	o.await("it is a new incarnation", func() bool { return o.mapAt(o.nodes["n2"]).NodeNamed("n1").GetIncarnation() == 2 })
+	o.commit("n1")
+}

@@ -331,9 +331,11 @@ type Memory struct {
 	// What the watcher now has of the sender, if anything.
 	Mark *Mark `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
 	// That of the watcher's map.
-	Epoch         uint64 `protobuf:"varint,75,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,75,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// That of the root's replica set in that map.
+	RootGeneration uint32 `protobuf:"varint,125,opt,name=root_generation,json=rootGeneration,proto3" json:"root_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Memory) Reset() {
@@ -376,6 +378,13 @@ func (x *Memory) GetMark() *Mark {
 func (x *Memory) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Memory) GetRootGeneration() uint32 {
+	if x != nil {
+		return x.RootGeneration
 	}
 	return 0
 }
@@ -500,10 +509,11 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"_\n" +
 	"\x05Visit\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12-\n" +
-	"\achecked\x18\x02 \x01(\v2\x13.varve.witness.MarkR\achecked\"G\n" +
+	"\achecked\x18\x02 \x01(\v2\x13.varve.witness.MarkR\achecked\"p\n" +
 	"\x06Memory\x12'\n" +
 	"\x04mark\x18\x01 \x01(\v2\x13.varve.witness.MarkR\x04mark\x12\x14\n" +
-	"\x05epoch\x18K \x01(\x04R\x05epoch\"2\n" +
+	"\x05epoch\x18K \x01(\x04R\x05epoch\x12'\n" +
+	"\x0froot_generation\x18} \x01(\rR\x0erootGeneration\"2\n" +
 	"\x05Waits\x12)\n" +
 	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\"K\n" +
 	"\x04Wait\x12\x14\n" +

@@ -133,6 +133,7 @@ func (m *Memory) CloneVT() *Memory {
 	r := new(Memory)
 	r.Mark = m.Mark.CloneVT()
 	r.Epoch = m.Epoch
+	r.RootGeneration = m.RootGeneration
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -495,6 +496,13 @@ func (m *Memory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RootGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RootGeneration))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -726,6 +734,9 @@ func (m *Memory) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.RootGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RootGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1451,6 +1462,25 @@ func (m *Memory) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootGeneration", wireType)
+			}
+			m.RootGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RootGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

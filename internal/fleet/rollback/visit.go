@@ -28,8 +28,9 @@ type watcher struct {
 	answered bool
 	// kept is the mark that it last showed.
 	kept *pb.Mark
-	// epoch is that of its map when it first answered.
-	epoch uint64
+	// epoch is that of its map when it first answered, and rootGeneration that of the root there.
+	epoch          uint64
+	rootGeneration uint32
 }
 
 // chooseWatchers goes by this map. Earlier ones stay until they have answered, since a late answer counts too.
@@ -108,7 +109,7 @@ func (w *Witness) hear(peer transport.Peer, visit *pb.Visit, memory *pb.Memory) 
 		w.ledger.Behind = fmt.Sprintf("this disk is older than the node's last: node %d has seen its counter at %d, and the disk has not",
 			peer.Node, memory.Mark.Count)
 	case !known.answered:
-		known.answered, known.kept, known.epoch = true, memory.Mark, memory.Epoch
+		known.answered, known.kept, known.epoch, known.rootGeneration = true, memory.Mark, memory.Epoch, memory.RootGeneration
 	default:
 		known.kept = memory.Mark
 	}
@@ -124,8 +125,11 @@ func (w *Witness) handleVisit(from transport.Peer, request []byte, reply transpo
 		reply(nil, errs.New(errs.Invalid, "unreadable visit: %v", err))
 		return
 	}
-	reply(&pb.Memory{Mark: w.remember(from, visit), Epoch: w.Maps.Map().Epoch()}, nil)
+	m := w.Maps.Map()
+	reply(&pb.Memory{Mark: w.remember(from, visit), Epoch: m.Epoch(), RootGeneration: rootGeneration(m)}, nil)
 }
+
+func rootGeneration(m *cluster.Map) uint32 { return m.ReplicaSet(cluster.RootGroup).GetGeneration() }
 
 // remember returns the mark that is kept from now on.
 func (w *Witness) remember(from transport.Peer, visit *pb.Visit) *pb.Mark {
@@ -155,7 +159,7 @@ func (w *Witness) Screen(peer transport.Peer, address string) error {
 	if w.Newborn || node != nil && !node.Down {
 		return nil
 	}
-	alone := w.leadsRootAlone()
+	alone, generation := w.leadsRootAlone(), rootGeneration(w.Maps.Map())
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	known := w.watchers[peer]
@@ -167,10 +171,37 @@ func (w *Witness) Screen(peer transport.Peer, address string) error {
 		known.called = true
 		w.nudge()
 	}
-	if alone && (node == nil || known == nil || !known.answered) {
+	if alone && (node == nil || known == nil || !known.answered || known.rootGeneration > generation) {
 		return errs.New(errs.Unavailable, "this node is the root's only voter, and has yet to learn from node %d whether its disk is old", peer.Node)
 	}
 	return nil
+}
+
+// compareRoots finds the disk behind if it leads the root alone, and a member knows of a replica that this root has never
+// listed. Only its watchers hold marks of it, and that member may be none.
+func (w *Witness) compareRoots(ctx context.Context) {
+	for !w.Newborn && pause(ctx, lookEvery) {
+		var newest uint32
+		var accuser transport.Peer
+		w.mu.Lock()
+		for peer, known := range w.watchers {
+			if known.rootGeneration > newest {
+				newest, accuser = known.rootGeneration, peer
+			}
+		}
+		w.mu.Unlock()
+		if newest <= rootGeneration(w.Maps.Map()) || !w.leadsRootAlone() {
+			continue
+		}
+		// A learner may apply an entry before its leader does.
+		if _, err := w.Meta.Refresh(ctx); err == nil && newest > rootGeneration(w.Maps.Map()) {
+			w.mu.Lock()
+			w.cleared, w.accuser = false, accuser.Node
+			w.ledger.Behind = fmt.Sprintf("this disk is older than the node's last: node %d knows of replicas of the root, and the disk does not", accuser.Node)
+			w.mu.Unlock()
+			return
+		}
+	}
 }
 
 func (w *Witness) leadsRootAlone() bool {

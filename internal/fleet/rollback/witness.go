@@ -125,6 +125,7 @@ func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.S
 	group.Go(func() error { w.haveChecked(ctx, shards); return nil })
 	group.Go(func() error { w.reachRoot(ctx); return nil })
 	group.Go(func() error { w.findVacated(ctx); return nil })
+	group.Go(func() error { w.compareRoots(ctx); return nil })
 	group.Go(func() error { w.finishRemovals(ctx); return nil })
 	return group.Wait()
 }
