@@ -156,6 +156,18 @@ func TestALoneVoterWhoseMetaFolderHasGoneBackGivesNoAnswer(t *testing.T) {
 	o.expectNoAnswer("n1")
 }
 
+func TestALoneVoterWhoseMetaFolderLacksOnlyItsLastCommitGivesNoAnswer(t *testing.T) {
+	o := newLoneOutage(t, downAfter)
+	image := o.image("n1")
+	o.commit("n1")
+	disk := o.end(true, "n1")[0]
+	must(t, disk.FS.RemoveAll("/node/meta"))
+	_, err := vfs.Clone(image.FS, disk.FS, "/node/meta", "/node/meta", vfs.CloneSync)
+	must(t, err)
+	o.run(disk)
+	o.expectNoAnswer("n1")
+}
+
 func (o *outage) counterOf(name string) string {
 	_, metrics := o.request("GET", o.nodes[name], "/metrics")
 	return regexp.MustCompile(`\nvarve_disk_counter \d+`).FindString(metrics)

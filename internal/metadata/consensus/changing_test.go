@@ -29,13 +29,13 @@ func (s *stage) addLearner(n int, learner ReplicaID) {
 
 // awaitAllInStep runs node 1's clock until it sends every member each entry at once. Each tick waits for a round
 // trip, so that a busy machine loses no leader.
-func (s *stage) awaitAllInStep() {
+func (s *stage) awaitAllInStep(except ...ReplicaID) {
 	s.t.Helper()
 	s.eventually("the members have caught up", func() bool {
 		inStep := true
 		s.inside(1, func(r *replica) {
-			for _, p := range r.raft.Status().Progress {
-				inStep = inStep && p.State == tracker.StateReplicate && p.Match == r.last
+			for member, p := range r.raft.Status().Progress {
+				inStep = inStep && (p.State == tracker.StateReplicate && p.Match == r.last || slices.Contains(except, ReplicaID(member)))
 			}
 			if !inStep {
 				r.host.loop.tick()
@@ -240,10 +240,8 @@ func TestReplicaThatIsLentTwoChangesDoesNotLeadByTheMembersBeforeThem(t *testing
 	s.addLearner(4, id(4))
 	s.stop(3)
 	s.proposeChange(raftpb.ConfChangeAddNode, id(4))
-	s.eventually("all have applied the promotion", func() bool {
-		s.inside(1, func(r *replica) { r.host.loop.tick() })
-		return s.fresh(1, 1) == nil && !slices.ContainsFunc([]int{1, 2, 4}, func(n int) bool { return len(s.status(n, 1).Voters) < 4 })
-	})
+	s.awaitAllInStep(id(3))
+	s.eventually("the leader applies the promotion", func() bool { return len(s.status(1, 1).Voters) == 4 })
 	s.deliver(func(l letter) bool { return l.asks() || l.to == 2 || l.to == 4 })
 	removal := s.proposeChange(raftpb.ConfChangeRemoveNode, id(2))
 	acks := []letter{s.awaitAck(2, removal), s.awaitAck(4, removal)}

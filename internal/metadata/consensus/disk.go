@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -130,11 +131,30 @@ func (h *Host) readEnd() (end raftlog.Position, err error) {
 	return raftlog.Position{Segment: binary.LittleEndian.Uint64(b[1:]), Bytes: int64(binary.LittleEndian.Uint64(b[9:]))}, nil
 }
 
+// notedEnd is what the file says, or zero until this host has written it.
+type notedEnd struct {
+	mu sync.Mutex
+	at raftlog.Position
+}
+
+// noteEnd is writeEnd if the log has grown since. What fails is tried again by the next call.
+func (h *Host) noteEnd() {
+	h.noted.mu.Lock()
+	current := h.noted.at == h.log.Synced()
+	h.noted.mu.Unlock()
+	if !current {
+		_ = h.writeEnd()
+	}
+}
+
 func (h *Host) writeEnd() error {
-	c, end := h.config, h.log.Synced()
+	c := h.config
 	if !c.Heal {
 		return nil
 	}
+	h.noted.mu.Lock()
+	defer h.noted.mu.Unlock()
+	end := h.log.Synced()
 	b := binary.LittleEndian.AppendUint64([]byte{endFormat}, end.Segment)
 	b = binary.LittleEndian.AppendUint64(b, uint64(end.Bytes))
 	b = binary.LittleEndian.AppendUint32(b, checksum(b))
@@ -143,27 +163,28 @@ func (h *Host) writeEnd() error {
 		return err
 	}
 	if _, err = f.WriteAt(b, 0); err == nil {
-		err = f.Sync()
+		err = f.SyncData()
 	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
+	if err = errors.Join(err, f.Close()); err == nil && h.noted.at == (raftlog.Position{}) {
+		err = syncDir(c.FS, c.FS.PathDir(c.Dir))
 	}
-	return syncDir(c.FS, c.FS.PathDir(c.Dir))
+	if err == nil {
+		h.noted.at = end
+	}
+	return err
 }
 
-// noteLoop keeps the files beside Dir current. Nothing waits for it, and what fails is tried again.
+// noteLoop keeps the files beside Dir current. What fails is tried again.
 func (h *Host) noteLoop() {
 	ticker := time.NewTicker(noteEvery)
 	defer ticker.Stop()
-	for noted := h.log.Synced(); ; h.saveStarts() {
+	for ; ; h.saveStarts() {
 		select {
 		case <-h.ctx.Done():
 			return
 		case <-h.starts.changed:
 		case <-ticker.C:
-			if end := h.log.Synced(); end != noted && h.writeEnd() == nil {
-				noted = end
-			}
+			h.noteEnd()
 		}
 	}
 }

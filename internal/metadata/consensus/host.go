@@ -52,6 +52,7 @@ type Host struct {
 	opened    atomic.Bool // the replicas on the disk have been started
 	integrity integrity
 	starts    starts
+	noted     notedEnd
 
 	appended         atomic.Int64 // appends that have ended since the last tick
 	uncommittedBytes atomic.Int64 // of all replicas

@@ -215,7 +215,7 @@ func (h *Host) receive(from transport.Peer, request []byte, reply transport.Repl
 }
 
 func (l *loop) hear(from transport.Peer, batch *consensuspb.Batch) {
-	if !l.admits(from, batch) {
+	if !l.admits(from, batch) || l.holds(from, batch) {
 		return
 	}
 	h, p := l.host, l.peer(from)
@@ -246,7 +246,6 @@ func (r *replica) recall(from transport.Peer) {
 }
 
 func (r *replica) hear(m *consensuspb.Message) {
-	r.host.learnStarts(m.Starts)
 	if r.recoverIfOvertaken(); r.screen(m) {
 		return
 	}

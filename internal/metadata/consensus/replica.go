@@ -318,10 +318,15 @@ func (r *replica) notLeader() error {
 func (r *replica) persist(m *raftpb.Message, responses []*raftpb.Message) {
 	a := raftlog.Append{Group: r.group, Entries: m.GetEntries(), Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
 	ballot, start := r.beginBallot(a), r.start
+	// Nobody could remind a lone voter of what an image of its log lacks, so it commits nothing beyond the noted end.
+	lone := len(a.Entries) > 0 && len(r.seen.Voters) == 1 && r.seen.Voters[0] == uint64(r.id)
 	r.host.loop.appends.begin(r.host.loop.ticks)
 	// A commit index alone is waited for by no one, and goes with the next write.
 	r.host.loop.syncing = r.host.loop.syncing || ballot || len(a.Entries)+len(responses) > 0
 	r.host.log.Queue(a, func(err error) {
+		if err == nil && lone {
+			r.host.noteEnd()
+		}
 		r.host.appended.Add(1)
 		if ballot {
 			r.unsyncedBallots.Add(-1)

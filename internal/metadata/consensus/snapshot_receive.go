@@ -56,6 +56,7 @@ func (h *Host) receiveSnapshot(_ context.Context, from transport.Peer, encoded [
 			return err
 		}
 	}
+	h.saveStarts()
 	h.config.Log.Info("a snapshot has arrived", "group", header.Group, "index", header.Applied.Index, "chunks", chunks)
 	return h.install(header, rows)
 }

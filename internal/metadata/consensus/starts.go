@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -41,8 +42,12 @@ type starts struct {
 
 	mu      sync.Mutex
 	latest  map[transport.Peer]uint64
+	tried   map[transport.Peer]uint64 // what the last save that has ended was given
+	held    []func()                  // for the loop, after the next
 	unsaved atomic.Bool
 	changed chan struct{}
+
+	saving sync.Mutex
 }
 
 // startAfter has a random half, since two copies of a disk count on from the same number.
@@ -92,6 +97,36 @@ func (l *loop) admits(from transport.Peer, batch *consensuspb.Batch) bool {
 	return false
 }
 
+// holds keeps a batch back while it tells of a start that is not saved yet, or a crash would make this host forget a
+// recovery that it has helped to end. A save that fails lets it go too: a cluster on full disks must be able to restart.
+func (l *loop) holds(from transport.Peer, batch *consensuspb.Batch) bool {
+	h, s := l.host, &l.host.starts
+	for _, m := range batch.Messages {
+		h.learnStarts(m.Starts)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	news := s.latest[from] != s.tried[from]
+	for _, m := range batch.Messages {
+		for _, start := range m.Starts {
+			news = news || s.latest[peerOf(start)] != s.tried[peerOf(start)]
+		}
+	}
+	if !news {
+		return false
+	}
+	if bytes := int64(batch.SizeVT()); h.received.add(bytes, maxReceivedBatches/2, maxReceivedBytes/2) {
+		s.held = append(s.held, func() { h.received.remove(bytes); l.hear(from, batch) })
+	} else {
+		h.received.remove(bytes)
+	}
+	return true
+}
+
+func peerOf(start *consensuspb.Start) transport.Peer {
+	return transport.Peer{Node: start.GetNode(), Incarnation: start.GetIncarnation()}
+}
+
 // startsOf returns what the host knows of the starts of a group's members.
 func (h *Host) startsOf(rows *consensuspb.Applied) (known []*consensuspb.Start) {
 	for _, id := range slices.Concat(rows.Voters, rows.Learners) {
@@ -110,7 +145,7 @@ func (h *Host) startsOf(rows *consensuspb.Applied) (known []*consensuspb.Start) 
 // learnStarts takes in hearsay. What it says of this host is left out: the peer that knows so drops its batches.
 func (h *Host) learnStarts(known []*consensuspb.Start) {
 	for _, start := range known {
-		if peer := (transport.Peer{Node: start.GetNode(), Incarnation: start.GetIncarnation()}); peer != h.config.Net.Self() {
+		if peer := peerOf(start); peer != h.config.Net.Self() {
 			h.starts.note(peer, start.GetNumber())
 		}
 	}
@@ -164,6 +199,7 @@ func (h *Host) loadStarts() {
 		saved.Reset()
 	}
 	h.learnStarts(saved.Peers)
+	s.tried = maps.Clone(s.latest)
 	s.unsaved.Store(false)
 	if s.own.Store(max(saved.Own, firstStart)); c.Recovering {
 		s.own.Store(startAfter(saved.Own))
@@ -187,22 +223,31 @@ func readStarts(files vfs.FS, path string, into *consensuspb.Starts) error {
 	return into.UnmarshalVT(b[:end])
 }
 
-// saveStarts writes the starts if they have changed. Calls never overlap.
+// saveStarts writes the starts if they have changed, and has the loop hear the batches that were held for that.
 func (h *Host) saveStarts() {
 	c, s := h.config, &h.starts
+	s.saving.Lock()
+	defer s.saving.Unlock()
 	if !s.unsaved.Swap(false) {
 		return
 	}
 	saved := &consensuspb.Starts{Own: s.own.Load()}
 	s.mu.Lock()
-	for peer, start := range s.latest {
+	latest := maps.Clone(s.latest)
+	s.mu.Unlock()
+	for peer, start := range latest {
 		saved.Peers = append(saved.Peers, &consensuspb.Start{Node: peer.Node, Incarnation: peer.Incarnation, Number: start})
 	}
-	s.mu.Unlock()
 	if err := writeStarts(c.FS, c.Dir+startsSuffix, saved); err != nil {
 		c.Log.Debug("cannot save the nodes' starts", "error", err)
 		s.unsaved.Store(true)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, hear := range s.held {
+		h.inbox.post(hear)
+	}
+	s.tried, s.held = latest, nil
 }
 
 func writeStarts(files vfs.FS, path string, saved *consensuspb.Starts) error {

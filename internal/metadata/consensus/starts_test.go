@@ -1,12 +1,16 @@
 package consensus
 
 import (
+	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
 // deafen keeps all that one node says from another, until that is intercepted anew.
@@ -120,4 +124,61 @@ func TestTwoCopiesOfALoneVoterAreTwoGroups(t *testing.T) {
 	acknowledged := s.applied(1)
 	wake()
 	knownbug.Expect(t, "09", s.applied(s.leader(1)) == acknowledged-3, "the paused process of a lone voter serves fresh reads without its copy's commits")
+}
+
+// If the voters crashed before they had saved the copy's number, they would hear the original again.
+func TestRecoveryEndsOnlyOnceThoseWhoHelpHaveSavedItsNumber(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []string{"hears the replica", "hears only the leader"} {
+		t.Run("a voter that "+slow, func(t *testing.T) {
+			s := newStage(t, 3, Config{}, 1, 2, 3)
+			s.stop(3)
+			follower, saved := 3-s.leader(1), make(chan struct{})
+			release := sync.OnceFunc(func() { close(saved) })
+			defer release()
+			s.nodes[follower].fs.SetHook(func(_ disktest.Op, path string) error {
+				if strings.Contains(path, startsSuffix) {
+					<-saved
+				}
+				return nil
+			})
+			if slow == "hears only the leader" {
+				s.deafen(follower, 3)
+			}
+			s.restart(3, true)
+			if s.passTicks(3, 2*maxProbeTicks); !s.status(3, 1).Recovering {
+				t.Fatal("recovery has ended")
+			}
+			release()
+			s.intercept(follower)
+			s.eventually("it is settled", s.host(3).Settled)
+			s.crash(follower, 0, nil)
+			s.stop(3 - follower)
+			start := s.host(3).starts.own.Load()
+			s.stop(3)
+			if s.start(follower); s.host(follower).starts.of(id(3).Peer()) != start {
+				t.Fatal("the voter has forgotten the start")
+			}
+		})
+	}
+}
+
+// To refuse would keep a cluster whose disks are full from ever restarting, and so from making room.
+func TestVoterOnAFullDiskHelpsARecoveryThatItCannotRemember(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.stop(3)
+	s.nodes[1].fs.SetHook(func(_ disktest.Op, path string) error {
+		if strings.Contains(path, startsSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	s.restart(3, true)
+	s.eventually("it is settled", s.host(3).Settled)
+	s.stop(3)
+	s.stop(2)
+	s.stop(1)
+	s.nodes[1].fs.SetHook(func(disktest.Op, string) error { return nil })
+	s.start(1)
+	knownbug.Expect(t, "09", s.host(1).starts.of(id(3).Peer()) == 0, "a voter that restarts before its full disk has room forgets which start was the latest")
 }
