@@ -50,6 +50,10 @@ func (h *Host) answerAfterFailure(from transport.Peer, batch *consensuspb.Batch)
 	default:
 		return
 	}
+	// The host that resumes must know of every start that this one has answered.
+	if h.starts.note(from, batch.Start); h.starts.handedOn.Load() {
+		return
+	}
 	answers := h.newBatch(nil)
 	for _, m := range batch.Messages {
 		if m.Probe == nil || ReplicaID(m.From).Peer() != from || h.integrity.failure.Load() == nil {

@@ -39,5 +39,10 @@ func (h *Host) Hung() bool {
 // or the next start would take a last frame that is damaged for one that was never synced.
 func (h *Host) Resumable() bool {
 	soundness := h.Soundness()
-	return errors.Is(soundness.Failure, errHung) && soundness.Damage == nil && h.Settled() && h.writeEnd() == nil
+	if !errors.Is(soundness.Failure, errHung) || soundness.Damage != nil || !h.Settled() || h.writeEnd() != nil {
+		return false
+	}
+	h.starts.handedOn.Store(true)
+	h.saveStarts()
+	return !h.starts.unsaved.Load()
 }

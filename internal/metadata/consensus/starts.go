@@ -47,7 +47,8 @@ type starts struct {
 	unsaved atomic.Bool
 	changed chan struct{}
 
-	saving sync.Mutex
+	saving   sync.Mutex
+	handedOn atomic.Bool // they are saved for the last time
 }
 
 // startAfter has a random half, since two copies of a disk count on from the same number.

@@ -182,3 +182,23 @@ func TestVoterOnAFullDiskHelpsARecoveryThatItCannotRemember(t *testing.T) {
 	s.start(1)
 	knownbug.Expect(t, "09", s.host(1).starts.of(id(3).Peer()) == 0, "a voter that restarts before its full disk has room forgets which start was the latest")
 }
+
+// It answers for its stopped replicas, and goes on later without a recovery in which it would be told of the start.
+func TestHostThatHungRemembersTheStartThatItAnswered(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.stop(3)
+	hung := s.host(2)
+	hung.Hung()
+	<-hung.loopDone
+	s.restart(3, true)
+	s.eventually("recovery ends", func() bool { return !s.status(3, 1).Recovering })
+	start := s.host(3).starts.own.Load()
+	s.stop(3)
+	s.stop(1)
+	if s.stop(2); !hung.Resumable() {
+		t.Fatal("it may not resume")
+	}
+	if s.restart(2, false); s.host(2).starts.of(id(3).Peer()) != start {
+		t.Fatal("it would hear the process that ran before")
+	}
+}
