@@ -83,6 +83,10 @@ func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result,
 		if err != nil || !result.Error.GetInProgress() {
 			return result, err
 		}
+		if result.SeekFrom > command.GetCommit().GetSeekFrom() && command.GetCommit() != nil {
+			command.GetCommit().SeekFrom = result.SeekFrom
+			continue
+		}
 		r.doubt = r.doubt || result.Error.Code == errs.Unknown
 		if !poll.again(ctx) {
 			return result, nil
@@ -124,6 +128,11 @@ func (g *Gateway) decide(ctx context.Context, name string, command *pb.Command) 
 		return nil, err
 	}
 	w := write{began: time.Now(), ns: ns, id: r.id, settle: command.GetSettle() != nil}
+	if commit := command.GetCommitTransaction(); commit != nil {
+		if err := r.confirmTransaction(ctx, commit); err != nil {
+			return nil, g.records.write(ctx, w, nil, err)
+		}
+	}
 	work := g.commits.Begin(flow)
 	outcome, err := r.decide(ctx, command)
 	work.End(served(err))

@@ -15,7 +15,7 @@ const (
 	formatsFile = "formats"
 	// dataFormat must rise with the format of any file or row in a node's directory, or of any message between nodes.
 	// That of namespaces' entries counts by itself.
-	dataFormat = 1
+	dataFormat = 2
 )
 
 func ownFormats() *fleetpb.Formats {

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/internal/base/build"
@@ -207,7 +208,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		running.clusterMetrics = newClusterMetrics(fleet)
 	}
 	reporter := newReporter(running)
-	admin.Serve(parts.Net, parts.Host, reporter.report)
+	admin.Serve(parts.Net, parts.Host, func() bool { return n.witness.Doubts(n.store) }, reporter.report)
 	front.open(running)
 	n.served = true
 	n.Log.Info("serving", "name", identity.Node.Name, "address", n.record.Address, "cluster", identity.ClusterId,
@@ -270,7 +271,9 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		server, err := meta.Open(meta.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
-			Recovering: !n.newborn && !n.resumed, Directory: n.witness,
+			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes,
+			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
+			Usage: func() (vfs.DiskUsage, error) { return n.FS.GetDiskUsage(n.FS.PathJoin(n.Dir, metaFolder)) },
 		})
 		if err != nil {
 			return parts, err

@@ -56,6 +56,7 @@ type Host struct {
 
 	appended         atomic.Int64 // appends that have ended since the last tick
 	uncommittedBytes atomic.Int64 // of all replicas
+	unflushedWork    atomic.Int64 // nanoseconds of applying that a crash would have to repeat
 
 	// ctx ends, with the reason, when the host is closed or its disk has failed.
 	ctx      context.Context
@@ -201,6 +202,23 @@ func (h *Host) View(group uint64) (*tables.Reader, error) {
 	if err := r.barredError(); err != nil {
 		return nil, err
 	}
+	return h.view(r)
+}
+
+// ViewEvenInRecovery is View of rows that may be an old disk's. They can be a reason to refuse, and never an answer.
+func (h *Host) ViewEvenInRecovery(group uint64) (*tables.Reader, error) {
+	r, err := h.running(group)
+	if err != nil {
+		return nil, err
+	}
+	if r.barred.Load() && r.applied.Load() < h.log.State(group).GetCommit() {
+		return nil, errs.New(errs.Unavailable, "this replica of group %x is still applying its log", group)
+	}
+	return h.view(r)
+}
+
+func (h *Host) view(r *replica) (*tables.Reader, error) {
+	group := r.group
 	if r.applied.Load() == 0 {
 		return nil, errs.New(errs.Unavailable, "this replica of group %x has no state yet", group)
 	}

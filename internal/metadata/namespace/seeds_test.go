@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -59,7 +60,7 @@ func rarePaths() []string {
 		"transaction expired", "tombstone", "kept for a pin", "hold", "key replayed", "key forgotten", "request repeated", "request forgotten",
 		"pack refused", "upload skipped", "skip refused", "swap moved", "swap stale", "erase by garbage", "erase by stale verdict",
 		"spill planned again", "spill failed by a later commit", "commit held up",
-		"spill over other commits", "jobs full", "jobs share an entry", "large condition refused",
+		"spill over other commits", "jobs full", "jobs share an entry", "large condition refused", "source sought",
 		"key replayed for a transaction", "fate forgotten", "expiry beside a command", "patience renewed", "pack too weak",
 		"versions share an entry", "batch cut short", "batch's packs refused",
 		"replacement made", "replacement refused", "shard faulty", "re-coded", "disk wiped",
@@ -256,7 +257,10 @@ func (s *sim) apply(command *pb.Command) *pb.Result {
 		return s.member.result
 	}
 	for _, t := range s.open {
-		t.whole = (t.waiting != nil || t.ref == command.GetCommitTransaction().GetTransaction()) && s.uploadsAreWhole(t)
+		t.whole, t.readable, t.mayWait = false, false, true
+		if commit := cmp.Or(t.waiting, command).GetCommitTransaction(); commit.GetTransaction() == t.ref {
+			s.lookAtPacks(t, commit.OnConflict)
+		}
 	}
 	before := s.machine.header.CloneVT()
 	s.unixMs = int64(s.Uint64()) >> s.IntN(64)

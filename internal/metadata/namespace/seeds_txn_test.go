@@ -108,13 +108,15 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 		p.tree, p.edits = s.history[t.base].files, maps.Clone(t.edits)
 	}
 	job := len(inside.GetJobs()) > 0
-	p.inPieces = job && !p.spill
 	for _, change := range commit.Changes {
 		p.add(change)
 	}
 	switch code := result.Error.GetCode(); {
 	case p.spill && code == "" && inside.GetFailure() != nil:
 		// It need not look at the bytes of a spill that will fail.
+	case result.SeekFrom != "" && !p.spill && s.mayBeLarge(commit) && mayBeJob(commit.Changes) && result.SeekFrom > commit.SeekFrom:
+		s.reached["source sought"] = true
+		return wantInProgress(result, errs.Overloaded)
 	case !p.spill && p.faults.has(code):
 		return result
 	case !p.spill && code == errs.Invalid && s.mayBeLarge(commit) && !mayBeJob(commit.Changes):
@@ -184,7 +186,7 @@ func (s *sim) judgeCommitTransaction(command *pb.Command) *pb.Result {
 		return result
 	}
 	overtaken := t.kind == pb.Transaction_KIND_SPILL && s.overtaken(t)
-	if s.pieceWork == pieceWork && !t.busy && t.whole && !overtaken {
+	if s.pieceWork == pieceWork && !t.busy && !t.mayWait && !overtaken {
 		breakf("a small transaction has to wait")
 	}
 	t.waiting, t.hopedMs = command, s.nowMs
@@ -203,7 +205,7 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 		if s.wantDecidedEarly(result, early); !spill && got.version == 0 {
 			return
 		}
-	case got.code == errs.Unavailable && !t.whole && s.nowMs > t.hopedMs+mendPatienceMs:
+	case got.code == errs.Unavailable && t.mayWait && s.nowMs > t.hopedMs+mendPatienceMs:
 		if s.reached["staged commit gave up mending"] = true; !spill {
 			return
 		}
@@ -212,14 +214,47 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 	case got.code == errs.Conflict && len(want.lost) > 0:
 		s.judgeConflict(t, want, result.Error)
 		return
-	case got.code != "" || len(want.lost) > 0 || t.faults.certain() || !t.whole:
-		breakf("%s got %v, with conflicts %v, faults %v, whole uploads %v", t.ref, result, want.lost, t.faults, t.whole)
+	case got.code != "" || len(want.lost) > 0 || t.faults.certain() || !t.whole || !t.readable:
+		breakf("%s got %v, with conflicts %v, faults %v, whole uploads %v, readable files %v", t.ref, result, want.lost, t.faults, t.whole, t.readable)
 	default:
 		s.noteResolved(t, want, commit.OnConflict)
 		s.makeVersion(want.edits, options, t.spelled(), authorOf(t, options))
 		wantEnding(result, ending{version: s.newest()})
 	}
 	s.finish(t, got)
+}
+
+// lookAtPacks notes what rules 3 and 4 ask of a commit. It may also wait for a file that it has meant to write at some time:
+// a spill at an earlier version, or a transaction for "ours".
+func (s *sim) lookAtPacks(t *modelTxn, onConflict string) {
+	t.whole, t.readable = s.uploadsAreWhole(t), true
+	t.mayWait = !t.whole
+	if !slices.ContainsFunc(s.nodes[1:], func(node *pb.Store) bool { return node.Down }) {
+		return
+	}
+	t.mayWait = t.mayWait || !s.areReadable(t.edits)
+	if t.kind == pb.Transaction_KIND_SPILL {
+		for version := t.base; version <= s.newest(); version++ {
+			t.readable = s.areReadable(s.asOneCommit(t, version).edits)
+			t.mayWait = t.mayWait || !t.readable
+		}
+	} else {
+		t.readable = s.areReadable(s.resolve(t, onConflict).edits)
+		t.mayWait = t.mayWait || (t.triedOurs || onConflict == ours) && !s.areReadable(s.resolve(t, ours).edits)
+	}
+}
+
+func (s *sim) areReadable(all edits) bool {
+	missing := func(shard *blockpb.Shard) bool { return !s.isWhole(&blockpb.Pack{Shards: []*blockpb.Shard{shard}}) }
+	for _, e := range all {
+		for i := 0; e.file != nil && i < len(e.file.blocks); i++ {
+			pack := s.packHolding(e.file.blocks[i])
+			if there := slices.DeleteFunc(slices.Clone(pack.GetShards()), missing); len(there) < int(pack.GetScheme().GetData()) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // uploadsAreWhole is what rule 3 asks at a commit.

@@ -16,7 +16,7 @@ const roomPoll = 100 * time.Millisecond
 
 // indexFS stands between Pebble and the disk. Left to itself, Pebble repeats a failed flush at once and for
 // ever, failed syncs included, and ends the process if it cannot write its manifest. Here a write that finds
-// no room waits for some, and any other failure takes the disk out of use, after which Pebble's background
+// no room or no file descriptor waits, and any other failure takes the disk out of use, after which Pebble's background
 // work waits until the index is closed. Lookups go on throughout.
 //
 // Pebble hears only of the failures of tables. It changes its picture of level 0 before it writes the manifest,
@@ -27,24 +27,29 @@ type indexFS struct {
 	// patient is false while Pebble opens, since a start should fail and not hang.
 	patient atomic.Bool
 	stop    chan struct{}
+	// unread is the last read of a table that failed.
+	unread atomic.Pointer[extent]
 }
 
 func newIndexFS(d *disk) *indexFS {
 	return &indexFS{FS: d.fs, disk: d, stop: make(chan struct{})}
 }
 
-// write runs a step that changes the disk, again and again while there is no room for it.
+// write runs a step that changes the disk, again and again while there is no room or no file descriptor for it.
 func (x *indexFS) write(step func() error) error {
 	if err := x.disk.failure(); err != nil {
 		x.wait(nil)
 		return err
 	}
 	err := step()
-	if outOfSpace(err) {
-		x.disk.starved.Add(1)
-		defer x.disk.starved.Add(-1)
-		for outOfSpace(err) && x.wait(time.After(roomPoll)) {
-			err = step()
+	for starved := false; transient(err); err = step() {
+		if outOfSpace(err) && !starved {
+			starved = true
+			x.disk.starved.Add(1)
+			defer x.disk.starved.Add(-1)
+		}
+		if !x.wait(time.After(roomPoll)) {
+			break
 		}
 	}
 	if err != nil && x.patient.Load() {
@@ -121,6 +126,17 @@ func (x *indexFS) Remove(name string) error {
 	return x.FS.Remove(name)
 }
 
+// Rename and List come at the end of Pebble's opening, when a compaction may be under way. An opening that fails there
+// frees what that compaction uses, which ends the process.
+func (x *indexFS) Rename(from, to string) error {
+	return x.told(to, x.write(func() error { return x.FS.Rename(from, to) }))
+}
+
+func (x *indexFS) List(dir string) ([]string, error) {
+	names, err := x.FS.List(dir)
+	return names, x.told(dir, err)
+}
+
 func (x *indexFS) Unwrap() vfs.FS { return x.FS }
 
 type indexFile struct {
@@ -146,6 +162,8 @@ func (f indexFile) Write(p []byte) (written int, err error) {
 
 func (f indexFile) Sync() error     { return f.sync(f.File.Sync) }
 func (f indexFile) SyncData() error { return f.sync(f.File.SyncData) }
+
+func (f indexFile) Close() error { return f.fs.told(f.name, f.File.Close()) }
 
 func (f indexFile) sync(sync func() error) error {
 	return f.fs.told(f.name, f.fs.disk.sync(sync))

@@ -46,6 +46,8 @@ type load struct {
 	scheme *block.Scheme
 	places []*blockpb.Place
 	bytes  int
+	// makesRoom says that the blocks keep their scheme, and so take no more than they leave behind.
+	makesRoom bool
 
 	// Once it has been written, `places` has the blocks that are in `pack`, and `unread` the others.
 	pack    *blockpb.Pack
@@ -63,6 +65,9 @@ func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blo
 	defer lease.Release()
 	taken := atMost(places[:min(len(places), maxMovedBlocks)], lease.Settings.GetMaxStagedBytes()/stagingShare)
 	loads := gather(taken, lease.Settings, func(i int) *block.Scheme { return taken[i].Pack.GetScheme() })
+	for _, l := range loads {
+		l.makesRoom = true
+	}
 	err = m.carry(ctx, ns, loads)
 	for _, l := range loads {
 		unread = append(unread, l.unread...)
@@ -116,7 +121,7 @@ func firstPart(loads []*load) []*load {
 func (m *mover) write(ctx context.Context, namespace uint64, lease *leases.Lease, part []*load) error {
 	asked := make([]*upkeeppb.Move_Load, len(part))
 	for i, l := range part {
-		asked[i] = &upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places}
+		asked[i] = &upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places, MakesRoom: l.makesRoom}
 	}
 	moved, err := m.batcher.write(ctx, asked)
 	for i, outcome := range moved {
@@ -143,6 +148,11 @@ func (l *load) settle(id *blockpb.PackId, moved *upkeeppb.Moved_Load) {
 	}
 }
 
+// doubtfulSwapError is that of a swap which may well have been applied, by a group that was only slow to say so.
+type doubtfulSwapError struct{ error }
+
+func (e doubtfulSwapError) Unwrap() error { return e.error }
+
 // swap proposes the packs that were written. If the gate refuses, they are garbage like any failed write's.
 func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load) error {
 	swap, written := &pb.Swap{}, slices.DeleteFunc(slices.Clone(loads), func(l *load) bool { return l.pack == nil })
@@ -156,7 +166,11 @@ func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load
 		return nil
 	}
 	// Doubt does no harm: a later survey shows where the blocks are.
-	result, err := m.leases.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Swap{Swap: swap}}, new(meta.Doubt))
+	var doubt meta.Doubt
+	result, err := m.leases.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Swap{Swap: swap}}, &doubt)
+	if doubt && (err != nil || result.Error != nil) {
+		return doubtfulSwapError{cmp.Or[error](err, result.GetError())}
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+func TestWorkThatWroteLittleIsNotAppliedAgainAfterACrash(t *testing.T) {
+	c := newCluster(t, 1, Config{})
+	c.found(1, 1)
+	c.leader(1)
+	_, before := c.host(1).TableOperations()
+	c.nodes[1].effort.Store(int64(maxUnflushedWork))
+	c.commit(1, 1, 0)
+	c.eventually("the tables are flushed", func() bool {
+		_, writes := c.host(1).TableOperations()
+		return writes > before
+	})
+	c.crash(1, 0, nil)
+	c.nodes[1].poison.Store(1) // To apply it again would stop the replica.
+	c.start(1)
+	c.verify(1, 1)
+}
+
+func TestALeaderThatLagsBeyondAnyAnswerTakesNoMoreEntries(t *testing.T) {
+	c := newCluster(t, 1, Config{})
+	c.found(1, 1)
+	c.commit(1, 1, 0)
+	release := c.hangApplies(1)
+	defer release()
+	c.eventually("a proposal is refused", func() bool { return errs.Is(c.propose(1, 1, 0), errs.Overloaded) })
+	release()
+	c.commit(1, 1, 0)
+	c.verify(1, 1)
+}
+
+func TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp(t *testing.T) {
+	c := newCluster(t, 3, Config{})
+	c.found(1, 1, 2, 3)
+	c.verify(1, 1, 2, 3)
+	slow := c.leader(1)
+	gone, quick := others(slow)
+	c.stop(gone)
+	// Each entry is a batch of its own that soon ends, so only the age of the backlog tells.
+	c.nodes[slow].effort.Store(int64(sickTicks * testTick / 4))
+	defer c.nodes[slow].effort.Store(0)
+	c.eventually("the other leads", func() bool {
+		c.begin(slow, 1, maxApplyBytes)
+		time.Sleep(testTick)
+		return c.status(quick, 1).Leader == id(quick)
+	})
+	c.commit(1, 5, 0, slow)
+	c.nodes[slow].effort.Store(0)
+	c.verify(1, slow, quick)
+}
+
+func TestAFreshReadOutlastsABacklogAtWhichProposalsAreRefused(t *testing.T) {
+	c := newCluster(t, 1, Config{})
+	c.found(1, 1)
+	c.commit(1, 1, 0)
+	release := c.hangApplies(1)
+	defer release()
+	c.begin(1, 1, 0)
+	r, committed := c.host(1).replica(1), false
+	c.eventually("the command is committed", func() bool {
+		c.onLoop(1, func() { committed = r.commit > r.seen.Index })
+		return committed
+	})
+	done, asked := make(chan error, 1), time.Now()
+	c.host(1).Fresh(1, func(err error) { done <- err })
+	c.onLoop(1, func() { r.reads.expire(asked.Add(2 * answerWait)) })
+	release()
+	must(t, <-done)
+}
