@@ -14,6 +14,8 @@ that had joined after the image: it had no addresses for them.
 - A member that calls, and that the map does not know, is visited at the address in its greeting. It finds the disk old, and is the sponsor of the new incarnation.
 - Our first fix let such a node answer those callers. If it had led alone meanwhile, its map's epoch could be the higher, and the real cluster took that map in and lost its root.
   So a lone leader of the root refuses a member that it has down until that has answered a visit, and one that it does not know for good (`Witness.Screen`).
+- That let in a member which it had down and which held no mark of it, as only its watchers do, and that member took the diverged map. So the answer to a visit also says how many replicas the root has ever had.
+  A lone leader that knows of fewer refuses the member, and after a fresh read of its root counts as rolled back (`compareRoots`; `TestAnImageThatHasLedAloneGivesItsMapToNoNodeThatKnowsOfALaterRoot`).
 
 **What no fix can reach.** An image that knows of no other living node, started where none can reach it, is byte for byte a cluster of one node that has restarted.
 One of the two must be served wrongly, and a cluster of one node has to start. It answers its own clients from the old state until the first call gets through.
@@ -23,4 +25,4 @@ Nothing that it did meanwhile reaches the real cluster. `TestAnImageOfALoneNodeT
 `TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty`.
 
 **Cost.** A cluster of one node takes 3 s longer to restart. In a cluster of two, a voter that restarts waits for the other node, unless that was marked down before.
-A watcher's answer has one more field.
+A watcher's answer has two more fields.

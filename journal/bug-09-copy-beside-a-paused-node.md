@@ -11,8 +11,10 @@ To the group an overtaken process is then just what recovery assumes: one that h
 - Whoever helps to end a recovery has heard the new number, in a probe or with the entry that vouches. Newcomers hear it with their snapshot and their promotion, and replicas in recovery with each answer.
 - A host whose batches are dropped is told so. It takes a higher number, and all its replicas begin recovery. So an old image needs no right number of its own,
   and a node goes on after a copy has run for a moment.
-- The numbers are saved in `meta.starts` as soon as they change. No answer waits for that, or a full disk would hold up every recovery. To be fooled, all the voters that knew of the copy must
-  crash within that one write, or fail to make it, and then be reached by the original alone.
+- The numbers are saved in `meta.starts` as soon as they change. A batch that brings a new one is held until then, or voters that crashed would forget a recovery that they had helped
+  (`TestRecoveryEndsOnlyOnceThoseWhoHelpHaveSavedItsNumber`). A host whose disk hangs still answers, and saves the numbers before it resumes (`TestHostThatHungRemembersTheStartThatItAnswered`).
+- A save that fails lets the batch go, or a cluster whose disks are full could never restart to make room. To be fooled, all the voters that knew of the copy must have such disks, restart, and then be reached by
+  the original alone. `TestVoterOnAFullDiskHelpsARecoveryThatItCannotRemember` shows the forgetting as an expected failure.
 
 A group with one voter has nobody to drop anything, so two copies of that voter are two groups until a watcher finds one of them behind.
 Only a second voter could change that. `TestTwoCopiesOfALoneVoterAreTwoGroups` shows it as an expected failure.
@@ -20,5 +22,5 @@ Only a second voter could change that. `TestTwoCopiesOfALoneVoterAreTwoGroups` s
 **Tests.** `TestProcessThatWasPausedDoesNotVoteBesideACopyOfItsDisk` (three ways) and `TestNewcomerDoesNotVoteWithAProcessThatACopyHasOvertaken` each elect a leader that lacks commits without the fix.
 `TestProcessGoesOnOnceTheCopyThatOvertookItHasStopped` guards the way back.
 
-**Cost.** Ten bytes a batch, a new small file, and a write of it on each peer when a node starts. A copy that is started beside a running node can send that node's replicas through recovery.
+**Cost.** Ten bytes a batch, a new small file, and a write of it on each peer when a node starts, which its recovery waits for. A copy that is started beside a running node can send that node's replicas through recovery.
 A build without numbers is still heard, and is not fenced.

@@ -1,13 +1,14 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
-// In each of these the two nodes that are left hold, byte for byte, what they would if node 2 had only crashed when its
+// In the first two of these the two nodes that are left hold, byte for byte, what they would if node 2 had only crashed when its
 // image was made, and node 1 had lost its disk before any more commits. That group must go on (bug 42).
 
 func TestAnEmptiedDiskBesideAnUnseenRollbackLosesCommits(t *testing.T) {
@@ -33,6 +34,19 @@ func TestAnEmptiedDiskBesideAnImageFromBeforeAMoveLosesCommits(t *testing.T) {
 	s.expectLossOf(5, image)
 }
 
+// Node 2 has forgotten nothing, but would hold the same if it had gone back to an image, and node 3 alone had later commits.
+func TestAGroupWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.stop(3)
+	s.stop(2)
+	s.eventually("node 1 does not lead", func() bool { return s.status(1, 1).Leader != id(1) })
+	s.restart(2, true)
+	s.passTicks(2, 6*electionTicks)
+	knownbug.Expect(t, "away-and-restarted", slices.Equal(s.status(2, 1).WaitingFor, []ReplicaID{id(3)}), "two sound voters of three wait for the third")
+	s.restart(3, true)
+	s.verify(1, 1, 2, 3)
+}
+
 func (s *stage) expectLossOf(commands uint64, image *disktest.FS) {
 	acknowledged := s.applied(1)
 	s.stop(1)
@@ -40,5 +54,5 @@ func (s *stage) expectLossOf(commands uint64, image *disktest.FS) {
 	s.nodes[3].knows.lost[1].Store(true)
 	s.rollBack(2, image, true)
 	s.restart(3, true)
-	knownbug.Expect(s.t, "42", s.applied(s.leader(1)) == acknowledged-commands, "a group whose majority is one emptied disk and one unseen image goes on without their commits")
+	knownbug.Expect(s.t, "emptied-beside-rolled-back", s.applied(s.leader(1)) == acknowledged-commands, "a group whose majority is one emptied disk and one unseen image goes on without their commits")
 }

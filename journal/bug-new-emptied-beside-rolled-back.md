@@ -1,0 +1,16 @@
+# Bug. One emptied disk beside one unseen rollback loses commits
+
+**How it shows.** C is away while A and B commit. A's disk is emptied, and B's goes back to an image from before those commits. B and C go on without them.
+It is the same if C was replaced meanwhile and missed that, and B's image and map are from before.
+
+**Why no fix is possible.** Take another history: B crashes at the moment of its image, and A's disk is lost before any more commits. A's empty disk, B's disk and C's are byte for byte the same in both,
+and so is all that any other node knows, or a watcher would have seen the rollback. The second history is the loss of one replica, which must need no operator (bug 42). So whatever goes on in the second
+goes on in the first. To wait in both, as Varve once did, saves no commit either: every copy is gone, and an operator could only remove A.
+
+To have watchers outside the group keep each commit's index would tell the two apart. That is a group of more than three voters, and a cluster of three nodes has no such watcher.
+
+**The wait is its mirror.** A group waits when one voter is away and another restarts, because that restart cannot be told from a rollback whose commits only the absent voter has.
+There the commits still exist, so the answer wins (`TestForgottenEntriesSurviveWhileTheirOnlyHolderIsCutOff` loses them without the wait).
+
+**Tests.** `TestAnEmptiedDiskBesideAnUnseenRollbackLosesCommits` and `TestAnEmptiedDiskBesideAnImageFromBeforeAMoveLosesCommits` show the losses as expected failures,
+and `TestAGroupWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts` the wait.
