@@ -5,7 +5,8 @@ It is the same if C was replaced meanwhile and missed that, and B's image and ma
 
 **Why no fix is possible.** Take another history: B crashes at the moment of its image, and A's disk is lost before any more commits. A's empty disk, B's disk and C's are byte for byte the same in both,
 and so is all that any other node knows, or a watcher would have seen the rollback. The second history is the loss of one replica, which must need no operator (bug 42). So whatever goes on in the second
-goes on in the first. To wait in both, as Varve once did, saves no commit either: every copy is gone, and an operator could only remove A.
+goes on in the first. To wait in both, as Varve once did, breaks that promise at every such loss. It saves the commits only where a copy is left,
+as on a volume of A's that was merely not mounted, or with C's successor.
 
 To have watchers outside the group keep each commit's index would tell the two apart. That is a group of more than three voters, and a cluster of three nodes has no such watcher.
 

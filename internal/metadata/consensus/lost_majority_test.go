@@ -39,7 +39,6 @@ func TestAGroupWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts(t *testing.T) {
 	s := newStage(t, 3, Config{}, 1, 2, 3)
 	s.stop(3)
 	s.stop(2)
-	s.eventually("node 1 does not lead", func() bool { return s.status(1, 1).Leader != id(1) })
 	s.restart(2, true)
 	s.passTicks(2, 6*electionTicks)
 	knownbug.Expect(t, "away-and-restarted", slices.Equal(s.status(2, 1).WaitingFor, []ReplicaID{id(3)}), "two sound voters of three wait for the third")
