@@ -108,11 +108,8 @@ func Open(c Config) (*Server, error) {
 	}
 	s.handle(kindPropose, s.propose)
 	s.handle(kindQuery, s.query)
-<<<<<<< HEAD
 	s.net.Handle(kindPresent, s.handlePresent)
-=======
 	s.handle(kindLook, func(c call) { s.look(ctx, c) })
->>>>>>> main
 	return s, nil
 }
 
