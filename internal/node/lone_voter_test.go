@@ -215,8 +215,8 @@ func TestAnImageThatHasLedAloneGivesItsMapToNoNodeThatKnowsOfALaterRoot(t *testi
 	}
 	o.sever(func(a, b string) bool { return a == "n1" && b == "n3" })
 	o.await("the image is found out", func() bool {
-		if m := o.mapAt(o.nodes["n2"]); len(m.Root()) == 1 && m.Namespace("more0") != nil {
-			t.Fatal("n2 has taken the image's map")
+		if m := o.mapAt(o.nodes["n2"]); len(m.Namespaces()) > 1 {
+			t.Fatalf("n2 has taken the image's map, with %d voters of the root", len(m.Root()))
 		}
 		standing := o.greet(o.nodes["n1"], "")
 		return standing != nil && standing.ClusterId == ""
