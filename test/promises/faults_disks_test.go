@@ -30,6 +30,15 @@ func (h *healingRun) returnFromAStoppedImage() {
 		image := h.cluster.TakeImage(node)
 		h.cluster.Restart(node)
 		h.cluster.AwaitMap()
+		// A follower is cut off next, and a replica that was still in recovery would rightly wait for it.
+		harness.Eventually(h.t, "the replicas of "+node+" to recover", func() error {
+			s := &check.Survey{}
+			err := h.scrape(h.t.Context(), s)
+			if left := s.Sum(check.MetricRecovering); err == nil && left > 0 {
+				err = fmt.Errorf("%v are in recovery", left)
+			}
+			return err
+		})
 		return func() { h.cluster.Restore(image) }
 	})
 }
