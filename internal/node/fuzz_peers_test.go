@@ -136,10 +136,11 @@ func (s *stranger) requests() []peerRequest {
 		{path: membership.GreetPath, reach: governs, message: &membershippb.Greeting{ClusterId: s.m.ClusterID(), Caller: &membershippb.Whereabouts{Node: 2}}},
 		{path: membership.JoinPath, reach: governs, message: &membershippb.Application{ClusterId: s.m.ClusterID(), Formats: node.Formats(), Join: &clusterpb.Join{Node: newcomer}}},
 		{kind: transport.KindMeta + 2, message: &metapb.Request{Group: group}},
+		{kind: transport.KindMeta + 3, message: &metapb.Request{}},
 	}...)
 }
 
-const peerRequests = 30
+const peerRequests = 31
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}

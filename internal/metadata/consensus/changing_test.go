@@ -29,13 +29,13 @@ func (s *stage) addLearner(n int, learner ReplicaID) {
 
 // awaitAllInStep runs node 1's clock until it sends every member each entry at once. Each tick waits for a round
 // trip, so that a busy machine loses no leader.
-func (s *stage) awaitAllInStep() {
+func (s *stage) awaitAllInStep(except ...ReplicaID) {
 	s.t.Helper()
 	s.eventually("the members have caught up", func() bool {
 		inStep := true
 		s.inside(1, func(r *replica) {
-			for _, p := range r.raft.Status().Progress {
-				inStep = inStep && p.State == tracker.StateReplicate && p.Match == r.last
+			for member, p := range r.raft.Status().Progress {
+				inStep = inStep && (p.State == tracker.StateReplicate && p.Match == r.last || slices.Contains(except, ReplicaID(member)))
 			}
 			if !inStep {
 				r.host.loop.tick()
@@ -231,4 +231,49 @@ func TestReplicaInRecoveryAsksAgainALearnerThatHasSinceBecomeAVoter(t *testing.T
 	knows.lost[2].Store(true)
 	s.deliverAll()
 	s.verify(1, 1, 4)
+}
+
+// Node 3 misses a whole move, and is lent its entries by the voter that left. If it did not learn that they are committed,
+// the two would be a majority of the first members, beside a majority of the last.
+func TestReplicaThatIsLentTwoChangesDoesNotLeadByTheMembersBeforeThem(t *testing.T) {
+	s := newStillStage(t, 4, 1, 2, 3)
+	s.addLearner(4, id(4))
+	s.stop(3)
+	s.proposeChange(raftpb.ConfChangeAddNode, id(4))
+	s.awaitAllInStep(id(3))
+	s.eventually("the leader applies the promotion", func() bool { return len(s.status(1, 1).Voters) == 4 })
+	s.deliver(func(l letter) bool { return l.asks() || l.to == 2 || l.to == 4 })
+	removal := s.proposeChange(raftpb.ConfChangeRemoveNode, id(2))
+	acks := []letter{s.awaitAck(2, removal), s.awaitAck(4, removal)}
+	s.restart(3, true)
+	s.eventually("recovery ends", func() (ended bool) {
+		s.inside(3, func(r *replica) {
+			if ended = !r.inRecovery(); !ended {
+				r.askAgain()
+			}
+		})
+		return ended
+	})
+	s.deliver(func(l letter) bool { return (l.from == 1 || l.from == 4) == (l.to == 1 || l.to == 4) })
+	for _, ack := range acks {
+		s.deliverLate(ack)
+	}
+	s.tellOfCommit(2, removal)
+	s.eventually("the leaver applies its removal", func() bool { return len(s.status(2, 1).Voters) == 3 })
+	must(t, s.propose(1, 1, 0))
+
+	s.inside(3, (*replica).askAgain)
+	s.eventually("node 3 is lent the move", func() bool { return s.lastIndex(3) == removal })
+	for range 10 * electionTicks {
+		for n := 2; n <= 3; n++ {
+			s.inside(n, func(r *replica) { r.host.loop.tick() })
+		}
+		s.connect() // A round trip.
+	}
+	if s.host(3).Elections() > 0 {
+		t.Fatalf("node 3 was elected with %d of %d commands", s.applied(3), s.applied(1))
+	}
+	s.deliverAll()
+	s.awaitAllInStep()
+	s.verify(1, 1, 3, 4)
 }

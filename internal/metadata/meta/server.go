@@ -31,6 +31,7 @@ const (
 	kindPropose = transport.KindMeta + iota
 	kindQuery
 	kindLook
+	kindPresent // nothing, answered by nothing
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -107,6 +108,7 @@ func Open(c Config) (*Server, error) {
 	}
 	s.handle(kindPropose, s.propose)
 	s.handle(kindQuery, s.query)
+	s.net.Handle(kindPresent, s.handlePresent)
 	s.handle(kindLook, func(c call) { s.look(ctx, c) })
 	return s, nil
 }
