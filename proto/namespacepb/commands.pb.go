@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -253,6 +253,7 @@ type Command struct {
 	//	*Command_Mended
 	//	*Command_Checked
 	//	*Command_Raised
+	//	*Command_Relieve
 	//	*Command_Batch
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -497,6 +498,15 @@ func (x *Command) GetRaised() *Raised {
 	return nil
 }
 
+func (x *Command) GetRelieve() *Relieve {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Relieve); ok {
+			return x.Relieve
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBatch() *Batch {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Batch); ok {
@@ -592,6 +602,10 @@ type Command_Raised struct {
 	Raised *Raised `protobuf:"bytes,30,opt,name=raised,proto3,oneof"`
 }
 
+type Command_Relieve struct {
+	Relieve *Relieve `protobuf:"bytes,145,opt,name=relieve,proto3,oneof"`
+}
+
 type Command_Batch struct {
 	// Each of its commands has an ID of its own.
 	Batch *Batch `protobuf:"bytes,31,opt,name=batch,proto3,oneof"`
@@ -636,6 +650,8 @@ func (*Command_Mended) isCommand_Op() {}
 func (*Command_Checked) isCommand_Op() {}
 
 func (*Command_Raised) isCommand_Op() {}
+
+func (*Command_Relieve) isCommand_Op() {}
 
 func (*Command_Batch) isCommand_Op() {}
 
@@ -1405,6 +1421,52 @@ func (x *Raised) GetRaisedIndex() uint64 {
 	return 0
 }
 
+// Relieve ends some fallbacks. Since each was made, the stores have read enough of the packs in which its blocks now lie.
+type Relieve struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000, as a Survey gave them.
+	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relieve) Reset() {
+	*x = Relieve{}
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relieve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relieve) ProtoMessage() {}
+
+func (x *Relieve) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relieve.ProtoReflect.Descriptor instead.
+func (*Relieve) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Relieve) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Checked says that every shard that the rows name on some stores was found, or has been reported.
 type Checked struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1416,7 +1478,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1490,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1503,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checked) GetStores() []*Inventory {
@@ -1469,7 +1531,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1543,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1556,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetChange() *varvepb.Change {
@@ -1547,7 +1609,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1621,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1634,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 type CreateSnapshot struct {
@@ -1585,7 +1647,7 @@ type CreateSnapshot struct {
 
 func (x *CreateSnapshot) Reset() {
 	*x = CreateSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1659,7 @@ func (x *CreateSnapshot) String() string {
 func (*CreateSnapshot) ProtoMessage() {}
 
 func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1672,7 @@ func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshot.ProtoReflect.Descriptor instead.
 func (*CreateSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateSnapshot) GetName() string {
@@ -1636,7 +1698,7 @@ type DeleteSnapshot struct {
 
 func (x *DeleteSnapshot) Reset() {
 	*x = DeleteSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1710,7 @@ func (x *DeleteSnapshot) String() string {
 func (*DeleteSnapshot) ProtoMessage() {}
 
 func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1723,7 @@ func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshot.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteSnapshot) GetName() string {
@@ -1693,7 +1755,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1767,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1780,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reserve) GetLease() uint64 {
@@ -1788,7 +1850,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1862,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1875,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EndLease) GetLease() uint64 {
@@ -1842,7 +1904,7 @@ type TellStores struct {
 
 func (x *TellStores) Reset() {
 	*x = TellStores{}
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1916,7 @@ func (x *TellStores) String() string {
 func (*TellStores) ProtoMessage() {}
 
 func (x *TellStores) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1929,7 @@ func (x *TellStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellStores.ProtoReflect.Descriptor instead.
 func (*TellStores) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TellStores) GetSince() uint64 {
@@ -1900,7 +1962,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1974,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1987,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Seal) GetIfEmpty() bool {
@@ -1965,7 +2027,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2039,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2052,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2089,7 +2151,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2163,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2176,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Refusal) GetPack() uint32 {
@@ -2163,7 +2225,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2237,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2250,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Query) GetRef() string {
@@ -2505,7 +2567,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2579,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2592,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -2560,7 +2622,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2634,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2647,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -2626,7 +2688,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2700,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2713,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Locate) GetPath() string {
@@ -2710,7 +2772,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2784,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2797,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *List) GetPrefix() string {
@@ -2791,7 +2853,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2865,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2878,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Log) GetPath() string {
@@ -2852,7 +2914,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2926,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2939,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -2918,7 +2980,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +2992,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3005,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Find) GetProtection() string {
@@ -2979,7 +3041,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3053,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3066,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -3076,7 +3138,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3150,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3163,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -3176,7 +3238,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3250,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3263,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -3222,7 +3284,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3296,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3309,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -3271,14 +3333,16 @@ type Survey struct {
 	// Pass over copies that wait to be re-coded, since that sheds their dead bytes too.
 	SpareRecodable bool `protobuf:"varint,5,opt,name=spare_recodable,json=spareRecodable,proto3" json:"spare_recodable,omitempty"`
 	// Finds instead, from here on, the blocks that are weaker than the settings ask.
-	Weak          *PackOffset `protobuf:"bytes,10,opt,name=weak,proto3" json:"weak,omitempty"`
+	Weak *PackOffset `protobuf:"bytes,10,opt,name=weak,proto3" json:"weak,omitempty"`
+	// Finds instead, from this key on, the fallbacks.
+	Fallbacks     []byte `protobuf:"bytes,145,opt,name=fallbacks,proto3,oneof" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3354,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3367,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -3348,6 +3412,83 @@ func (x *Survey) GetWeak() *PackOffset {
 	return nil
 }
 
+func (x *Survey) GetFallbacks() []byte {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return nil
+}
+
+// Fallbacks is a page of them.
+type Fallbacks struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Found      []*Fallbacks_Found     `protobuf:"bytes,1,rep,name=found,proto3" json:"found,omitempty"`
+	Successors []*blockpb.Pack        `protobuf:"bytes,2,rep,name=successors,proto3" json:"successors,omitempty"`
+	// Where to go on. Empty at the end.
+	Next          []byte            `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Settings      *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fallbacks) Reset() {
+	*x = Fallbacks{}
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fallbacks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fallbacks) ProtoMessage() {}
+
+func (x *Fallbacks) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
+func (*Fallbacks) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Fallbacks) GetFound() []*Fallbacks_Found {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *Fallbacks) GetSuccessors() []*blockpb.Pack {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+func (x *Fallbacks) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Fallbacks) GetSettings() *varvepb.Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type PackOffset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pack          *blockpb.PackId        `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
@@ -3358,7 +3499,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3511,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3524,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -3415,7 +3556,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3568,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3581,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -3490,7 +3631,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3643,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3656,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -3581,7 +3722,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3734,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3747,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -3647,7 +3788,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3800,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3813,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -3726,7 +3867,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3879,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3892,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -3810,7 +3951,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3963,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3976,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -3894,7 +4035,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +4047,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +4060,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -3958,7 +4099,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4111,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4124,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -4032,7 +4173,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4185,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4198,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -4082,7 +4223,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4235,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4248,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 type ListSnapshots struct {
@@ -4119,7 +4260,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4272,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4285,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -4169,7 +4310,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4181,7 +4322,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4194,7 +4335,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -4231,7 +4372,8 @@ type Answer struct {
 	Found        []bool                            `protobuf:"varint,9,rep,packed,name=found,proto3" json:"found,omitempty"`
 	Transactions *varvepb.ListTransactionsResponse `protobuf:"bytes,10,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	// One for each name.
-	Verdicts []Verdict `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=varve.namespace.Verdict" json:"verdicts,omitempty"`
+	Verdicts  []Verdict  `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=varve.namespace.Verdict" json:"verdicts,omitempty"`
+	Fallbacks *Fallbacks `protobuf:"bytes,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	// The live blocks of the packs that a Survey found, each pack's together and in order. Or those that a Find found.
 	Places []*blockpb.Place `protobuf:"bytes,12,rep,name=places,proto3" json:"places,omitempty"`
 	// The transaction that the query names is due for renewal, whatever the answer.
@@ -4256,7 +4398,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4410,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4423,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -4357,6 +4499,13 @@ func (x *Answer) GetTransactions() *varvepb.ListTransactionsResponse {
 func (x *Answer) GetVerdicts() []Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *Answer) GetFallbacks() *Fallbacks {
+	if x != nil {
+		return x.Fallbacks
 	}
 	return nil
 }
@@ -4473,7 +4622,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4634,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4647,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -4600,7 +4749,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4761,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4774,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -4761,6 +4910,68 @@ func (x *Counted) GetSchemes() []*varvepb.Scheme {
 	return nil
 }
 
+type Fallbacks_Found struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Where its blocks lay, but for those that have died.
+	Places []*blockpb.Place `protobuf:"bytes,2,rep,name=places,proto3" json:"places,omitempty"`
+	// For each of those, which of the page's successors has it now.
+	Successors    []uint32 `protobuf:"varint,3,rep,packed,name=successors,proto3" json:"successors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fallbacks_Found) Reset() {
+	*x = Fallbacks_Found{}
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fallbacks_Found) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fallbacks_Found) ProtoMessage() {}
+
+func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
+func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40, 0}
+}
+
+func (x *Fallbacks_Found) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Fallbacks_Found) GetPlaces() []*blockpb.Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *Fallbacks_Found) GetSuccessors() []uint32 {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
 var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
@@ -4773,7 +4984,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x06 \x01(\x04R\tseenIndex\"\xba\n" +
+	"seen_index\x18\x06 \x01(\x04R\tseenIndex\"\xf1\n" +
 	"\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
@@ -4800,7 +5011,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06report\x18\x12 \x01(\v2\x17.varve.namespace.ReportH\x00R\x06report\x121\n" +
 	"\x06mended\x18\x13 \x01(\v2\x17.varve.namespace.MendedH\x00R\x06mended\x124\n" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
-	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x12.\n" +
+	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
+	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
 	"\x02op\"\xaf\x02\n" +
 	"\x06Commit\x121\n" +
@@ -4854,7 +5066,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Mended\x12#\n" +
 	"\rtrouble_index\x18\x01 \x01(\x04R\ftroubleIndex\"+\n" +
 	"\x06Raised\x12!\n" +
-	"\fraised_index\x18\x01 \x01(\x04R\vraisedIndex\"=\n" +
+	"\fraised_index\x18\x01 \x01(\x04R\vraisedIndex\"\x1d\n" +
+	"\aRelieve\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"=\n" +
 	"\aChecked\x122\n" +
 	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xe6\x01\n" +
 	"\x06Change\x12(\n" +
@@ -5002,7 +5216,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
-	"\x05names\x18\x01 \x01(\fR\x05names\"\x8d\x02\n" +
+	"\x05names\x18\x01 \x01(\fR\x05names\"\xbf\x02\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fdead_sixteenths\x18\x01 \x01(\rR\x0edeadSixteenths\x12\x1d\n" +
 	"\n" +
@@ -5011,7 +5225,23 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\trecodable\x18\x04 \x01(\v2\x1a.varve.namespace.RecodableR\trecodable\x12'\n" +
 	"\x0fspare_recodable\x18\x05 \x01(\bR\x0espareRecodable\x12/\n" +
 	"\x04weak\x18\n" +
-	" \x01(\v2\x1b.varve.namespace.PackOffsetR\x04weak\"M\n" +
+	" \x01(\v2\x1b.varve.namespace.PackOffsetR\x04weak\x12\"\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\fH\x00R\tfallbacks\x88\x01\x01B\f\n" +
+	"\n" +
+	"_fallbacks\"\xa1\x02\n" +
+	"\tFallbacks\x126\n" +
+	"\x05found\x18\x01 \x03(\v2 .varve.namespace.Fallbacks.FoundR\x05found\x121\n" +
+	"\n" +
+	"successors\x18\x02 \x03(\v2\x11.varve.block.PackR\n" +
+	"successors\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12.\n" +
+	"\bsettings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x1ae\n" +
+	"\x05Found\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12*\n" +
+	"\x06places\x18\x02 \x03(\v2\x12.varve.block.PlaceR\x06places\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x03 \x03(\rR\n" +
+	"successors\"M\n" +
 	"\n" +
 	"PackOffset\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12\x16\n" +
@@ -5085,7 +5315,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xea\b\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xa5\t\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -5098,7 +5328,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05found\x18\t \x03(\bR\x05found\x12F\n" +
 	"\ftransactions\x18\n" +
 	" \x01(\v2\".varve.v1.ListTransactionsResponseR\ftransactions\x124\n" +
-	"\bverdicts\x18\v \x03(\x0e2\x18.varve.namespace.VerdictR\bverdicts\x12*\n" +
+	"\bverdicts\x18\v \x03(\x0e2\x18.varve.namespace.VerdictR\bverdicts\x129\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\v2\x1a.varve.namespace.FallbacksR\tfallbacks\x12*\n" +
 	"\x06places\x18\f \x03(\v2\x12.varve.block.PlaceR\x06places\x12\x14\n" +
 	"\x05renew\x18\r \x01(\bR\x05renew\x12\x16\n" +
 	"\x06branch\x18T \x01(\bR\x06branch\x12\x1d\n" +
@@ -5173,7 +5404,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -5192,213 +5423,222 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Report)(nil),                           // 14: varve.namespace.Report
 	(*Mended)(nil),                           // 15: varve.namespace.Mended
 	(*Raised)(nil),                           // 16: varve.namespace.Raised
-	(*Checked)(nil),                          // 17: varve.namespace.Checked
-	(*Change)(nil),                           // 18: varve.namespace.Change
-	(*Settle)(nil),                           // 19: varve.namespace.Settle
-	(*CreateSnapshot)(nil),                   // 20: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 21: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 22: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 23: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 24: varve.namespace.TellStores
-	(*Seal)(nil),                             // 25: varve.namespace.Seal
-	(*Result)(nil),                           // 26: varve.namespace.Result
-	(*Refusal)(nil),                          // 27: varve.namespace.Refusal
-	(*Query)(nil),                            // 28: varve.namespace.Query
-	(*ListHeld)(nil),                         // 29: varve.namespace.ListHeld
-	(*Held)(nil),                             // 30: varve.namespace.Held
-	(*Locate)(nil),                           // 31: varve.namespace.Locate
-	(*List)(nil),                             // 32: varve.namespace.List
-	(*Log)(nil),                              // 33: varve.namespace.Log
-	(*Diff)(nil),                             // 34: varve.namespace.Diff
-	(*Find)(nil),                             // 35: varve.namespace.Find
-	(*ListReferences)(nil),                   // 36: varve.namespace.ListReferences
-	(*References)(nil),                       // 37: varve.namespace.References
-	(*ListTransactions)(nil),                 // 38: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 39: varve.namespace.Judge
-	(*Survey)(nil),                           // 40: varve.namespace.Survey
-	(*PackOffset)(nil),                       // 41: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 42: varve.namespace.Weak
-	(*Recodable)(nil),                        // 43: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 44: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 45: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 46: varve.namespace.Inspection
-	(*Need)(nil),                             // 47: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 48: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 49: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 50: varve.namespace.Inventories
-	(*Describe)(nil),                         // 51: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 52: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 53: varve.namespace.Census
-	(*Answer)(nil),                           // 54: varve.namespace.Answer
-	(*Located)(nil),                          // 55: varve.namespace.Located
-	(*Counted)(nil),                          // 56: varve.namespace.Counted
-	nil,                                      // 57: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 58: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 59: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 60: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 61: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 62: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 63: varve.v1.Error
-	(Transaction_Kind)(0),                    // 64: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 65: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 66: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 67: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 68: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 69: varve.block.Block
-	(*Object)(nil),                           // 70: varve.namespace.Object
-	(Reuse)(0),                               // 71: varve.namespace.Reuse
-	(*Store)(nil),                            // 72: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 73: varve.v1.Outcome
-	(*Lease)(nil),                            // 74: varve.namespace.Lease
-	(*Header)(nil),                           // 75: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 76: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 77: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 78: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 79: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 80: varve.namespace.ListUploads
-	(Detail)(0),                              // 81: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 82: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 83: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 84: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 85: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 86: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 87: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 88: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 89: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 90: varve.namespace.Listing
-	(*varvepb.File)(nil),                     // 91: varve.v1.File
+	(*Relieve)(nil),                          // 17: varve.namespace.Relieve
+	(*Checked)(nil),                          // 18: varve.namespace.Checked
+	(*Change)(nil),                           // 19: varve.namespace.Change
+	(*Settle)(nil),                           // 20: varve.namespace.Settle
+	(*CreateSnapshot)(nil),                   // 21: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 22: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 23: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 24: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 25: varve.namespace.TellStores
+	(*Seal)(nil),                             // 26: varve.namespace.Seal
+	(*Result)(nil),                           // 27: varve.namespace.Result
+	(*Refusal)(nil),                          // 28: varve.namespace.Refusal
+	(*Query)(nil),                            // 29: varve.namespace.Query
+	(*ListHeld)(nil),                         // 30: varve.namespace.ListHeld
+	(*Held)(nil),                             // 31: varve.namespace.Held
+	(*Locate)(nil),                           // 32: varve.namespace.Locate
+	(*List)(nil),                             // 33: varve.namespace.List
+	(*Log)(nil),                              // 34: varve.namespace.Log
+	(*Diff)(nil),                             // 35: varve.namespace.Diff
+	(*Find)(nil),                             // 36: varve.namespace.Find
+	(*ListReferences)(nil),                   // 37: varve.namespace.ListReferences
+	(*References)(nil),                       // 38: varve.namespace.References
+	(*ListTransactions)(nil),                 // 39: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 40: varve.namespace.Judge
+	(*Survey)(nil),                           // 41: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 42: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 43: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 44: varve.namespace.Weak
+	(*Recodable)(nil),                        // 45: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 46: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 47: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 48: varve.namespace.Inspection
+	(*Need)(nil),                             // 49: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 50: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 51: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 52: varve.namespace.Inventories
+	(*Describe)(nil),                         // 53: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 54: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 55: varve.namespace.Census
+	(*Answer)(nil),                           // 56: varve.namespace.Answer
+	(*Located)(nil),                          // 57: varve.namespace.Located
+	(*Counted)(nil),                          // 58: varve.namespace.Counted
+	(*Fallbacks_Found)(nil),                  // 59: varve.namespace.Fallbacks.Found
+	nil,                                      // 60: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 61: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 62: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 63: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 64: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 65: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 66: varve.v1.Error
+	(Transaction_Kind)(0),                    // 67: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 68: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 69: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 70: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 71: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 72: varve.block.Block
+	(*Object)(nil),                           // 73: varve.namespace.Object
+	(Reuse)(0),                               // 74: varve.namespace.Reuse
+	(*Store)(nil),                            // 75: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 76: varve.v1.Outcome
+	(*Lease)(nil),                            // 77: varve.namespace.Lease
+	(*Header)(nil),                           // 78: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 79: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 80: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 81: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 82: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 83: varve.namespace.ListUploads
+	(Detail)(0),                              // 84: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 85: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 86: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 87: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 88: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 89: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 90: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 91: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 92: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 93: varve.namespace.Listing
+	(*varvepb.File)(nil),                     // 94: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	59,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	22,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	23,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	62,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	23,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	24,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
 	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	19,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	20,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	21,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	60,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	20,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	21,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	22,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	63,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
 	9,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	22,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	23,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	24,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	25,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	23,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	24,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	25,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	26,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
 	8,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
 	10,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
 	11,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
 	12,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
 	14,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
 	15,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	17,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	18,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
 	16,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	5,   // 23: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	18,  // 24: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	61,  // 25: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	62,  // 26: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	63,  // 27: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	61,  // 28: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 29: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	64,  // 30: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	65,  // 31: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	62,  // 32: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	63,  // 33: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	61,  // 34: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	66,  // 35: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	13,  // 36: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	66,  // 37: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	67,  // 38: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	67,  // 39: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	49,  // 40: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	68,  // 41: varve.namespace.Change.change:type_name -> varve.v1.Change
-	69,  // 42: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	70,  // 43: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	71,  // 44: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	72,  // 45: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	63,  // 46: varve.namespace.Result.error:type_name -> varve.v1.Error
-	73,  // 47: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	27,  // 48: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	26,  // 49: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	74,  // 50: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	75,  // 51: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	26,  // 52: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	76,  // 53: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	31,  // 54: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	32,  // 55: varve.namespace.Query.list:type_name -> varve.namespace.List
-	51,  // 56: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	52,  // 57: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	53,  // 58: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	33,  // 59: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	34,  // 60: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	35,  // 61: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	38,  // 62: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	39,  // 63: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	40,  // 64: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	45,  // 65: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	48,  // 66: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	77,  // 67: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	78,  // 68: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	79,  // 69: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	80,  // 70: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	29,  // 71: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	36,  // 72: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	61,  // 73: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	81,  // 74: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	69,  // 75: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 76: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	18,  // 77: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	59,  // 78: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	66,  // 79: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	61,  // 80: varve.namespace.References.packs:type_name -> varve.block.Pack
-	18,  // 81: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	66,  // 82: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	66,  // 83: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	43,  // 84: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	41,  // 85: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	66,  // 86: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	76,  // 87: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	41,  // 88: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	60,  // 89: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	66,  // 90: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	66,  // 91: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	60,  // 92: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	47,  // 93: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	57,  // 94: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	61,  // 95: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	58,  // 96: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	49,  // 97: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	72,  // 98: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	63,  // 99: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	55,  // 100: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	82,  // 101: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	83,  // 102: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	84,  // 103: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	56,  // 104: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	85,  // 105: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	86,  // 106: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	87,  // 107: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 108: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	88,  // 109: varve.namespace.Answer.places:type_name -> varve.block.Place
-	46,  // 110: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	50,  // 111: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	89,  // 112: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	44,  // 113: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	90,  // 114: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	42,  // 115: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	30,  // 116: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	37,  // 117: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	91,  // 118: varve.namespace.Located.file:type_name -> varve.v1.File
-	88,  // 119: varve.namespace.Located.places:type_name -> varve.block.Place
-	70,  // 120: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	69,  // 121: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	76,  // 122: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	60,  // 123: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	76,  // 124: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	125, // [125:125] is the sub-list for method output_type
-	125, // [125:125] is the sub-list for method input_type
-	125, // [125:125] is the sub-list for extension type_name
-	125, // [125:125] is the sub-list for extension extendee
-	0,   // [0:125] is the sub-list for field type_name
+	17,  // 23: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
+	5,   // 24: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	19,  // 25: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	64,  // 26: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	65,  // 27: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	66,  // 28: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	64,  // 29: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 30: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	67,  // 31: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	68,  // 32: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	65,  // 33: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	66,  // 34: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	64,  // 35: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	69,  // 36: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	13,  // 37: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	69,  // 38: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	70,  // 39: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	70,  // 40: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	51,  // 41: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	71,  // 42: varve.namespace.Change.change:type_name -> varve.v1.Change
+	72,  // 43: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	73,  // 44: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	74,  // 45: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	75,  // 46: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	66,  // 47: varve.namespace.Result.error:type_name -> varve.v1.Error
+	76,  // 48: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	28,  // 49: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	27,  // 50: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	77,  // 51: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	78,  // 52: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	27,  // 53: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	79,  // 54: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	32,  // 55: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	33,  // 56: varve.namespace.Query.list:type_name -> varve.namespace.List
+	53,  // 57: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	54,  // 58: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	55,  // 59: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	34,  // 60: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	35,  // 61: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	36,  // 62: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	39,  // 63: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	40,  // 64: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	41,  // 65: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	47,  // 66: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	50,  // 67: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	80,  // 68: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	81,  // 69: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	82,  // 70: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	83,  // 71: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	30,  // 72: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	37,  // 73: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	64,  // 74: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	84,  // 75: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	72,  // 76: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 77: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	19,  // 78: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	62,  // 79: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	69,  // 80: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	64,  // 81: varve.namespace.References.packs:type_name -> varve.block.Pack
+	19,  // 82: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	69,  // 83: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	69,  // 84: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	45,  // 85: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	43,  // 86: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	59,  // 87: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	64,  // 88: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	63,  // 89: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	69,  // 90: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	79,  // 91: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	43,  // 92: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	63,  // 93: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	69,  // 94: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	69,  // 95: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	63,  // 96: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	49,  // 97: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	60,  // 98: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	64,  // 99: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	61,  // 100: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	51,  // 101: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	75,  // 102: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	66,  // 103: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	57,  // 104: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	85,  // 105: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	86,  // 106: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	87,  // 107: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	58,  // 108: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	88,  // 109: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	89,  // 110: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	90,  // 111: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 112: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	42,  // 113: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	91,  // 114: varve.namespace.Answer.places:type_name -> varve.block.Place
+	48,  // 115: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	52,  // 116: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	92,  // 117: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	46,  // 118: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	93,  // 119: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	44,  // 120: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	31,  // 121: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	38,  // 122: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	94,  // 123: varve.namespace.Located.file:type_name -> varve.v1.File
+	91,  // 124: varve.namespace.Located.places:type_name -> varve.block.Place
+	73,  // 125: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	72,  // 126: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	79,  // 127: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	63,  // 128: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	79,  // 129: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	91,  // 130: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	131, // [131:131] is the sub-list for method output_type
+	131, // [131:131] is the sub-list for method input_type
+	131, // [131:131] is the sub-list for extension type_name
+	131, // [131:131] is the sub-list for extension extendee
+	0,   // [0:131] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -5429,10 +5669,11 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Mended)(nil),
 		(*Command_Checked)(nil),
 		(*Command_Raised)(nil),
+		(*Command_Relieve)(nil),
 		(*Command_Batch)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[21].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[26].OneofWrappers = []any{
+	file_namespacepb_commands_proto_msgTypes[22].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[27].OneofWrappers = []any{
 		(*Query_Locate)(nil),
 		(*Query_List)(nil),
 		(*Query_Describe)(nil),
@@ -5453,14 +5694,15 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListHeld)(nil),
 		(*Query_ListReferences)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[54].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[39].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

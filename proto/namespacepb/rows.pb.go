@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Header struct {
@@ -154,8 +154,10 @@ type Header struct {
 	// The live bytes of the packs that wait to be re-coded, and all their bytes.
 	RecodableBytes     uint64 `protobuf:"varint,43,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
 	RecodablePackBytes uint64 `protobuf:"varint,53,opt,name=recodable_pack_bytes,json=recodablePackBytes,proto3" json:"recodable_pack_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Rows of the table of fallbacks.
+	Fallbacks     uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -520,6 +522,13 @@ func (x *Header) GetRecodableBytes() uint64 {
 func (x *Header) GetRecodablePackBytes() uint64 {
 	if x != nil {
 		return x.RecodablePackBytes
+	}
+	return 0
+}
+
+func (x *Header) GetFallbacks() uint64 {
+	if x != nil {
+		return x.Fallbacks
 	}
 	return 0
 }
@@ -964,6 +973,61 @@ func (x *Pack) GetRecodableMs() uint64 {
 	return 0
 }
 
+// Fallback is a pack as it was when one entry moved some blocks out of it. It keeps those shards that its key's ID names.
+type Fallback struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With only the blocks that moved.
+	Pack *blockpb.Pack `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	// Where each of those lies.
+	Offsets       []uint32 `protobuf:"varint,2,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fallback) Reset() {
+	*x = Fallback{}
+	mi := &file_namespacepb_rows_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fallback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fallback) ProtoMessage() {}
+
+func (x *Fallback) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
+func (*Fallback) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Fallback) GetPack() *blockpb.Pack {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *Fallback) GetOffsets() []uint32 {
+	if x != nil {
+		return x.Offsets
+	}
+	return nil
+}
+
 // Layout counts the packs of one scheme that lie on the same disks.
 type Layout struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -976,7 +1040,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_namespacepb_rows_proto_msgTypes[5]
+	mi := &file_namespacepb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1052,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[5]
+	mi := &file_namespacepb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1065,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Layout) GetPacks() uint64 {
@@ -1028,7 +1092,7 @@ type Contents struct {
 
 func (x *Contents) Reset() {
 	*x = Contents{}
-	mi := &file_namespacepb_rows_proto_msgTypes[6]
+	mi := &file_namespacepb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1104,7 @@ func (x *Contents) String() string {
 func (*Contents) ProtoMessage() {}
 
 func (x *Contents) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[6]
+	mi := &file_namespacepb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1117,7 @@ func (x *Contents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contents.ProtoReflect.Descriptor instead.
 func (*Contents) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Contents) GetBlocks() []*blockpb.Block {
@@ -1074,7 +1138,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1150,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1163,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *History) GetLoggedMs() uint64 {
@@ -1126,7 +1190,7 @@ type HistoryTime struct {
 
 func (x *HistoryTime) Reset() {
 	*x = HistoryTime{}
-	mi := &file_namespacepb_rows_proto_msgTypes[8]
+	mi := &file_namespacepb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1202,7 @@ func (x *HistoryTime) String() string {
 func (*HistoryTime) ProtoMessage() {}
 
 func (x *HistoryTime) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[8]
+	mi := &file_namespacepb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1215,7 @@ func (x *HistoryTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryTime.ProtoReflect.Descriptor instead.
 func (*HistoryTime) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryTime) GetLoggedMs() uint64 {
@@ -1178,7 +1242,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_namespacepb_rows_proto_msgTypes[9]
+	mi := &file_namespacepb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1254,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[9]
+	mi := &file_namespacepb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1267,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Version) GetUnixMs() int64 {
@@ -1275,7 +1339,7 @@ type Changed struct {
 
 func (x *Changed) Reset() {
 	*x = Changed{}
-	mi := &file_namespacepb_rows_proto_msgTypes[10]
+	mi := &file_namespacepb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1351,7 @@ func (x *Changed) String() string {
 func (*Changed) ProtoMessage() {}
 
 func (x *Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[10]
+	mi := &file_namespacepb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1364,7 @@ func (x *Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changed.ProtoReflect.Descriptor instead.
 func (*Changed) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Changed) GetPath() string {
@@ -1358,7 +1422,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_namespacepb_rows_proto_msgTypes[11]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1434,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[11]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1447,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetVersion() uint64 {
@@ -1429,7 +1493,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1505,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1518,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pin) GetCount() uint64 {
@@ -1490,7 +1554,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1566,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1579,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cleanup) GetFrom() []byte {
@@ -1541,7 +1605,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1617,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1630,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 type Lease struct {
@@ -1592,7 +1656,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1668,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1681,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1729,7 +1793,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1805,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1818,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Transaction) GetRef() string {
@@ -1902,7 +1966,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +1978,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +1991,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -1979,7 +2043,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2055,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2068,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Intent) GetFile() *File {
@@ -2093,7 +2157,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2169,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2182,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -2174,7 +2238,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2250,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2263,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -2327,7 +2391,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2403,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2416,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -2380,7 +2444,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2456,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2469,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -2426,7 +2490,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xed\f\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x8c\r\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -2484,7 +2548,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x11unprotected_packs\x18V \x01(\x04R\x10unprotectedPacks\x12!\n" +
 	"\fraised_index\x18W \x01(\x04R\vraisedIndex\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
-	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\"\xf1\x03\n" +
+	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xf1\x03\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -2528,7 +2593,10 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04pack\x18\x01 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x02 \x01(\rR\tliveBytes\x12!\n" +
-	"\frecodable_ms\x18\x03 \x01(\x04R\vrecodableMs\"?\n" +
+	"\frecodable_ms\x18\x03 \x01(\x04R\vrecodableMs\"K\n" +
+	"\bFallback\x12%\n" +
+	"\x04pack\x18\x01 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x18\n" +
+	"\aoffsets\x18\x02 \x03(\rR\aoffsets\"?\n" +
 	"\x06Layout\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12\x1f\n" +
 	"\vshard_bytes\x18\x02 \x01(\x04R\n" +
@@ -2670,7 +2738,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -2678,60 +2746,62 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*File)(nil),                  // 3: varve.namespace.File
 	(*Block)(nil),                 // 4: varve.namespace.Block
 	(*Pack)(nil),                  // 5: varve.namespace.Pack
-	(*Layout)(nil),                // 6: varve.namespace.Layout
-	(*Contents)(nil),              // 7: varve.namespace.Contents
-	(*History)(nil),               // 8: varve.namespace.History
-	(*HistoryTime)(nil),           // 9: varve.namespace.HistoryTime
-	(*Version)(nil),               // 10: varve.namespace.Version
-	(*Changed)(nil),               // 11: varve.namespace.Changed
-	(*Snapshot)(nil),              // 12: varve.namespace.Snapshot
-	(*Pin)(nil),                   // 13: varve.namespace.Pin
-	(*Cleanup)(nil),               // 14: varve.namespace.Cleanup
-	(*Mark)(nil),                  // 15: varve.namespace.Mark
-	(*Lease)(nil),                 // 16: varve.namespace.Lease
-	(*Transaction)(nil),           // 17: varve.namespace.Transaction
-	(*Job)(nil),                   // 18: varve.namespace.Job
-	(*Intent)(nil),                // 19: varve.namespace.Intent
-	(*Fate)(nil),                  // 20: varve.namespace.Fate
-	(*Store)(nil),                 // 21: varve.namespace.Store
-	(*Outcomes)(nil),              // 22: varve.namespace.Outcomes
-	(*Key)(nil),                   // 23: varve.namespace.Key
-	(*varvepb.Settings)(nil),      // 24: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 25: varve.block.PackId
-	(*blockpb.Block)(nil),         // 26: varve.block.Block
-	(*Object)(nil),                // 27: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 28: varve.block.Pack
-	(*varvepb.Error)(nil),         // 29: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 30: varve.v1.CommitOptions
-	(*Upload)(nil),                // 31: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 32: varve.v1.Change
+	(*Fallback)(nil),              // 6: varve.namespace.Fallback
+	(*Layout)(nil),                // 7: varve.namespace.Layout
+	(*Contents)(nil),              // 8: varve.namespace.Contents
+	(*History)(nil),               // 9: varve.namespace.History
+	(*HistoryTime)(nil),           // 10: varve.namespace.HistoryTime
+	(*Version)(nil),               // 11: varve.namespace.Version
+	(*Changed)(nil),               // 12: varve.namespace.Changed
+	(*Snapshot)(nil),              // 13: varve.namespace.Snapshot
+	(*Pin)(nil),                   // 14: varve.namespace.Pin
+	(*Cleanup)(nil),               // 15: varve.namespace.Cleanup
+	(*Mark)(nil),                  // 16: varve.namespace.Mark
+	(*Lease)(nil),                 // 17: varve.namespace.Lease
+	(*Transaction)(nil),           // 18: varve.namespace.Transaction
+	(*Job)(nil),                   // 19: varve.namespace.Job
+	(*Intent)(nil),                // 20: varve.namespace.Intent
+	(*Fate)(nil),                  // 21: varve.namespace.Fate
+	(*Store)(nil),                 // 22: varve.namespace.Store
+	(*Outcomes)(nil),              // 23: varve.namespace.Outcomes
+	(*Key)(nil),                   // 24: varve.namespace.Key
+	(*varvepb.Settings)(nil),      // 25: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 26: varve.block.PackId
+	(*blockpb.Block)(nil),         // 27: varve.block.Block
+	(*Object)(nil),                // 28: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 29: varve.block.Pack
+	(*varvepb.Error)(nil),         // 30: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 31: varve.v1.CommitOptions
+	(*Upload)(nil),                // 32: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 33: varve.v1.Change
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	24, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	25, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	2,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
-	25, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	26, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
-	27, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
-	25, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	28, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	26, // 7: varve.namespace.Contents.blocks:type_name -> varve.block.Block
-	10, // 8: varve.namespace.History.versions:type_name -> varve.namespace.Version
-	11, // 9: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
-	10, // 10: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	17, // 11: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
-	0,  // 12: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	18, // 13: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	29, // 14: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	30, // 15: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	31, // 16: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	32, // 17: varve.namespace.Job.change:type_name -> varve.v1.Change
-	3,  // 18: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	29, // 19: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	27, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
+	28, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
+	26, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	29, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	29, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	27, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	11, // 9: varve.namespace.History.versions:type_name -> varve.namespace.Version
+	12, // 10: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
+	11, // 11: varve.namespace.Pin.version:type_name -> varve.namespace.Version
+	18, // 12: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	0,  // 13: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
+	19, // 14: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	30, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	31, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	32, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	33, // 18: varve.namespace.Job.change:type_name -> varve.v1.Change
+	3,  // 19: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	30, // 20: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -2740,14 +2810,14 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[18].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

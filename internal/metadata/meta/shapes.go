@@ -64,6 +64,9 @@ func fitsQuery(answer *pb.Answer, query *pb.Query) bool {
 	case *pb.Query_Inspect:
 		return answer.Inspection != nil && !slices.ContainsFunc(answer.Inspection.Needs, malformedNeed)
 	case *pb.Query_Survey:
+		if op.Survey != nil && op.Survey.Fallbacks != nil && !fitsFallbacks(answer.Fallbacks) {
+			return false
+		}
 		return !slices.ContainsFunc(answer.Places, malformedPlace) && (op.Survey.GetWeak() == nil || fitsPlaces(answer.Weak, len(answer.Places))) &&
 			(op.Survey.GetRecodable() == nil || answer.Recodables != nil && len(answer.Recodables.EnteredMs) == len(answer.Places))
 	}
@@ -72,6 +75,13 @@ func fitsQuery(answer *pb.Answer, query *pb.Query) bool {
 
 func fitsPlaces(weak *pb.Weak, places int) bool {
 	return weak != nil && len(weak.Schemes) == places && !slices.ContainsFunc(weak.Schemes, func(s *block.Scheme) bool { return !block.ValidScheme(s) })
+}
+
+func fitsFallbacks(page *pb.Fallbacks) bool {
+	return page != nil && !slices.ContainsFunc(page.Successors, malformedPack) && !slices.ContainsFunc(page.Found, func(f *pb.Fallbacks_Found) bool {
+		return len(f.Successors) != len(f.Places) || slices.ContainsFunc(f.Places, malformedPlace) ||
+			slices.ContainsFunc(f.Successors, func(i uint32) bool { return int(i) >= len(page.Successors) })
+	})
 }
 
 // coversRange reports whether the range is the one that was asked for, and each place holds some of it, from its first byte on.

@@ -51,6 +51,8 @@ type packRow struct {
 	row *pb.Pack // nil until it is read
 	// vacatedBytes are taken off at the entry's end.
 	vacatedBytes uint32
+	// moved are the places of those among them that another pack has taken over.
+	moved []*blockpb.Place
 }
 
 // An entry that touches no more than these leaves its memory to the next. Clearing the map of packs costs by its greatest size.
@@ -168,6 +170,13 @@ func (known *blockRows) vacate(row *pb.Block) {
 	entry.vacatedBytes += row.Size
 }
 
+// move is vacate for a block that lives on in another pack.
+func (known *blockRows) move(b *blockpb.Block, row *pb.Block) {
+	known.vacate(row)
+	entry := known.unreadPack(row.Pack)
+	entry.moved = append(entry.moved, &blockpb.Place{Block: b, Offset: row.Offset})
+}
+
 // saveBlocks ends an entry. A block that nothing names loses its row here, and nowhere else.
 func (s step) saveBlocks() {
 	s.blocks.readAll(s.rows)
@@ -190,6 +199,8 @@ func (s step) saveBlocks() {
 		}
 	}
 	for _, entry := range s.blocks.vacated {
-		s.shrink(s.blocks.pack(s.rows, entry.id), entry.vacatedBytes)
+		row := s.blocks.pack(s.rows, entry.id)
+		s.addFallback(row.Pack, entry.moved)
+		s.shrink(row, entry.vacatedBytes)
 	}
 }

@@ -86,7 +86,7 @@ func (s step) enter(pack *blockpb.Pack, moves func(b *blockpb.Block, old *blockp
 		if !here && moves(b, old.GetPack()) {
 			recodable = recodable || pack.Scheme.Data == 1 && auto(old)
 			if old != nil {
-				s.blocks.vacate(entry.row)
+				s.blocks.move(b, entry.row)
 			} else {
 				entry.row, entry.room.Size = &entry.room, b.Size
 			}

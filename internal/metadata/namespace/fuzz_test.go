@@ -260,7 +260,7 @@ func rowOf(key []byte) fuzztest.Message {
 		tableHeader: &pb.Header{}, tableFiles: &pb.File{}, tableDeadFiles: &pb.File{}, tableVersions: &pb.History{},
 		tableSnapshots: &pb.Snapshot{}, tableBlocks: &pb.Block{}, tablePacks: &pb.Pack{}, tableContents: &pb.Contents{},
 		tableStores: &pb.Store{}, tableLayouts: &pb.Layout{}, tableReplacements: &blockpb.PackId{}, tableLeases: &pb.Lease{}, tableFates: &pb.Fate{},
-		tableIntents: &pb.Intent{}, tablePins: &pb.Pin{}, tableKept: &pb.Changed{},
+		tableIntents: &pb.Intent{}, tablePins: &pb.Pin{}, tableKept: &pb.Changed{}, tableFallbacks: &pb.Fallback{},
 		tableRecodable: &pb.Contents{}, tableCleanups: &pb.Cleanup{}, tableOutcomes: &pb.Outcomes{}, tableSlowOutcomes: &pb.Result{}, tableKeys: &pb.Key{},
 	}[key[0]]
 	switch {

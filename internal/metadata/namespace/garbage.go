@@ -38,7 +38,7 @@ func judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 		return nil, errs.New(errs.Invalid, "a verdict is given on at most %d whole names", MaxJudged)
 	}
 	var verdicts []pb.Verdict
-	ended, shards := map[uint64]bool{}, shardFinder{rows: rows}
+	ended, shards, fallbacks := map[uint64]bool{}, shardFinder{rows: rows}, fallbackFinder{rows: rows, header: h}
 	for encoded := range slices.Chunk(names, block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
 		if _, known := ended[name.Lease]; !known {
@@ -47,7 +47,7 @@ func judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 		verdict := pb.Verdict_VERDICT_WAIT
 		if ended[name.Lease] {
 			verdict = pb.Verdict_VERDICT_ERASE
-			if row, _ := shards.find(name); row != nil {
+			if row, _ := shards.find(name); row != nil || fallbacks.keeps(name) {
 				verdict = pb.Verdict_VERDICT_KEEP
 			}
 		}
@@ -61,6 +61,11 @@ func findShard(rows *tables.Reader, name block.ShardName) (*pb.Pack, *blockpb.Sh
 	return (&shardFinder{rows: rows}).find(name)
 }
 
+// idOf returns the ID, of a pack or a replacement, that a shard is named by.
+func idOf(name block.ShardName) *blockpb.PackId {
+	return &blockpb.PackId{Lease: name.Lease, Writer: name.Writer, Number: name.Serial / block.MaxSends}
+}
+
 // shardFinder reads the rows once for neighbouring shards of one ID.
 type shardFinder struct {
 	rows *tables.Reader
@@ -70,7 +75,7 @@ type shardFinder struct {
 }
 
 func (f *shardFinder) find(name block.ShardName) (*pb.Pack, *blockpb.Shard) {
-	if id := (&blockpb.PackId{Lease: name.Lease, Writer: name.Writer, Number: name.Serial / block.MaxSends}); f.id == nil || !samePack(id, f.id) {
+	if id := idOf(name); f.id == nil || !samePack(id, f.id) {
 		f.id, f.own, f.host = id, &pb.Pack{}, nil
 		f.rows.Get(packKey(id), f.own)
 	}

@@ -34,6 +34,7 @@ const (
 	// Repair and re-coding. What the loss of a node calls for has no table: Inspect derives it from the layouts.
 	tableReplacements = 'w' // a replacement's lease, writer, number → the PackId of the pack that has shards of that name
 	tableRecodable    = 'R' // logged time of entry plus 1, lease, writer, number → Contents
+	tableFallbacks    = 'F' // the lease, writer, number in some shards' names, entry → Fallback
 
 	// Leases and transactions.
 	tableLeases  = 'l' // ID → Lease

@@ -87,6 +87,8 @@ type Progress struct {
 	RecodableBytes, RecodablePackBytes uint64
 	// Raising says that blocks may be weaker than the settings ask, and a Survey finds them.
 	Raising bool
+	// Relieving says that there are fallbacks, which a Survey finds.
+	Relieving bool
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
 	SealIndex   uint64
 	HadSnapshot bool
@@ -97,7 +99,7 @@ const TidyShare = 64
 
 // NeedsUpkeep reports whether upkeep or repair has any reason to look at the namespace.
 func (p Progress) NeedsUpkeep() bool {
-	return p.Mending || p.Raising || p.RecodableBytes > 0 || p.PackBytes-p.StoredBytes > p.PackBytes/TidyShare ||
+	return p.Mending || p.Raising || p.Relieving || p.RecodableBytes > 0 || p.PackBytes-p.StoredBytes > p.PackBytes/TidyShare ||
 		p.TroubleIndex > p.MendedIndex || p.FaultyPacks > 0 || p.CrashIndex != 0
 }
 
@@ -114,7 +116,7 @@ func (m *Machine) Progress() Progress {
 		p.Mending = len(h.StagedCommit.GetMend()) > 0
 		p.DueMs, p.AdvanceMs = collectionTimes(h)
 		p.Urgent = len(h.Working) > 0 || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && (h.StagedCommit != nil || len(h.Committing) > 0)
-		p.Raising = h.RaisedIndex != 0
+		p.Raising, p.Relieving = h.RaisedIndex != 0, h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
 		if h.RecodableBytes > 0 && recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
 			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
@@ -256,6 +258,8 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 		return s.mended(op.Mended)
 	case *pb.Command_Raised:
 		return s.raised(op.Raised)
+	case *pb.Command_Relieve:
+		return s.relieve(op.Relieve.GetKeys())
 	case *pb.Command_Checked:
 		return s.checked(op.Checked)
 	case *pb.Command_TellStores:

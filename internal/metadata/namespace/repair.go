@@ -92,7 +92,6 @@ func (s step) unname(id *blockpb.PackId, dropped, kept []*blockpb.Shard) {
 	if slices.ContainsFunc(dropped, faulty) && !slices.ContainsFunc(kept, faulty) {
 		s.header.FaultyPacks--
 	}
-	garbage := &blockpb.Pack{Id: id, Shards: make([]*blockpb.Shard, 0, len(dropped))}
 	for _, shard := range dropped {
 		sibling := func(other *blockpb.Shard) bool {
 			return other.Replacement != nil && samePack(other.Replacement, shard.Replacement)
@@ -100,9 +99,19 @@ func (s step) unname(id *blockpb.PackId, dropped, kept []*blockpb.Shard) {
 		if shard.Replacement != nil && !slices.ContainsFunc(kept, sibling) {
 			s.batch.Delete(idKey(tableReplacements, shard.Replacement))
 		}
-		if s.leases.open[cmp.Or(shard.Replacement, id).Lease] == nil {
+	}
+	s.addGarbage(id, dropped)
+}
+
+// addGarbage makes garbage of some shards that their pack's row does not name, unless a fallback keeps them.
+func (s step) addGarbage(id *blockpb.PackId, shards []*blockpb.Shard) {
+	garbage, fallbacks := &blockpb.Pack{Id: id, Shards: make([]*blockpb.Shard, 0, len(shards))}, fallbackFinder{rows: s.rows, header: s.header}
+	for _, shard := range shards {
+		switch {
+		case fallbacks.keeps(block.NameOf(0, garbage, shard)):
+		case s.leases.open[cmp.Or(shard.Replacement, id).Lease] == nil:
 			garbage.Shards = append(garbage.Shards, shard)
-		} else {
+		default:
 			s.garbage.Early = append(s.garbage.Early, &blockpb.Pack{Id: cmp.Or(shard.Replacement, id), Shards: []*blockpb.Shard{shard}})
 		}
 	}

@@ -40,6 +40,7 @@ func (s *sim) act() {
 		{2, s.transactSome}, {2, s.raceStagedCommit}, {1, s.comeAndGo}, {1, s.writeFolder}, {1, s.offerPacksAgain},
 		{1, s.raceSpill}, {1, s.crowdSpill}, {1, s.runAgain}, {1, s.fillJobs}, {1, s.passDays}, {1, s.mendSlowly},
 		{1, s.branchSome}, {2, s.contestSome}, {5, s.batchSome}, {3, s.repairSome}, {2, s.reportSome}, {2, s.recodeSome},
+		{2, s.relieveSome},
 	} {
 		for range a.weight * oneOf(s, 0, 1, 1, 1, 2, 4) {
 			actions = append(actions, a.do)

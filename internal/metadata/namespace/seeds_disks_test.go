@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -175,6 +176,33 @@ func (s *sim) rewriteSome() {
 		} else {
 			s.send(swap)
 		}
+	}
+}
+
+// relieving is nil if there are no fallbacks. Until they end, their shards must be on the disks.
+func (s *sim) relieving(mostBytes uint64) *pb.Command {
+	r, relieve := s.read(), &pb.Relieve{}
+	defer r.rows.Close()
+	for _, found := range r.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Fallbacks: []byte{}, MostBytes: mostBytes}}}, "").Fallbacks.Found {
+		for _, place := range found.Places {
+			// A pack that has been repaired has a row for each ID in its shards' names, and the others may have ended.
+			own := place.CloneVT()
+			own.Pack.Shards = slices.DeleteFunc(own.Pack.Shards, func(shard *blockpb.Shard) bool {
+				return !bytes.HasPrefix(found.Key, idKey(tableFallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
+			})
+			s.checkOnDisks(own)
+		}
+		relieve.Keys = append(relieve.Keys, found.Key)
+	}
+	if len(relieve.Keys) == 0 {
+		return nil
+	}
+	return &pb.Command{Op: &pb.Command_Relieve{Relieve: relieve}}
+}
+
+func (s *sim) relieveSome() {
+	if relieve := s.relieving(oneOf[uint64](s, 1, 1<<20)); relieve != nil {
+		s.send(relieve)
 	}
 }
 
@@ -359,6 +387,9 @@ func (s *sim) releaseAll() {
 		s.deliver(swap)
 	}
 	s.mendAll()
+	for s.machine.header.Fallbacks > 0 {
+		s.deliver(s.relieving(1 << 20))
+	}
 	for _, lease := range keysOf(s.gatewayLeases) {
 		s.deliver(&pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease}}})
 	}

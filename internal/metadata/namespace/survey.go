@@ -37,6 +37,8 @@ func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, answer *pb.Answer) 
 		answer.Recodables = s.recodable(h.Settings)
 	case q.GetWeak() != nil:
 		answer.Weak = s.weak(h)
+	case q != nil && q.Fallbacks != nil:
+		answer.Fallbacks = s.fallbacks(h.Settings)
 	default:
 		s.rewritable(h)
 	}

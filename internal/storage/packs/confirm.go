@@ -59,6 +59,15 @@ func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*
 	return p.newInquiry(namespace, packs, nil).run(ctx, basePatience, (*Standing).Readable)
 }
 
+// ConfirmSound is ConfirmReadable, but has the stores read all of each shard.
+func (p *Packs) ConfirmSound(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
+	spans, bytes := make([]*storepb.Span, len(packs)), 0
+	for i, pack := range packs {
+		spans[i], bytes = &storepb.Span{Length: uint32(block.ShardBytes(pack.Scheme, int(pack.Size)))}, bytes+int(pack.Size)
+	}
+	return p.newInquiry(namespace, packs, spans).run(ctx, patienceFor(bytes), (*Standing).Readable)
+}
+
 // Verify has the stores read their parts of some blocks, and reports for each whether all of them are sound. Those that
 // it has had no time for are not.
 func (p *Packs) Verify(ctx context.Context, namespace uint64, places []*blockpb.Place) (sound []bool) {

@@ -114,6 +114,11 @@ func (p *pass) row(key []byte, cursor *tables.Cursor) {
 		p.take(bookSparse, key, 1)
 	case tableReplacements:
 		p.take(bookReplacements, slices.Concat(key, packKey(decode[blockpb.PackId](cursor))), 1)
+	case tableFallbacks:
+		p.counted.Fallbacks++
+		if row := decode[pb.Fallback](cursor); len(row.Offsets) == 0 || len(row.Offsets) != len(row.Pack.GetBlocks()) {
+			p.fault("%s has not one offset for each block", describe(key))
+		}
 	case tableLayouts:
 		p.layout(key, decode[pb.Layout](cursor))
 	case tableMembers:
@@ -169,6 +174,7 @@ func (p *pass) checkSums() {
 		{"bytes to re-code", h.RecodableBytes, c.RecodableBytes},
 		{"bytes of packs to re-code", h.RecodablePackBytes, c.RecodablePackBytes},
 		{"as its oldest pin, plus 1", h.OldestPin, c.OldestPin},
+		{"fallbacks", h.Fallbacks, c.Fallbacks},
 		{"snapshots", h.Snapshots, c.Snapshots},
 		{"cleanups", h.CleanupsMade - h.CleanupsDone, c.CleanupsMade},
 		{"retained versions", h.Head + 1 - max(h.Oldest, 1), p.versions},

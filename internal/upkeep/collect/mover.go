@@ -48,6 +48,8 @@ type load struct {
 	bytes  int
 	// makesRoom says that the blocks keep their scheme, and so take no more than they leave behind.
 	makesRoom bool
+	// from is set if the places are a fallback's, and is the pack that the rows have the blocks in.
+	from *blockpb.PackId
 
 	// Once it has been written, `places` has the blocks that are in `pack`, and `unread` the others.
 	pack    *blockpb.Pack
@@ -159,7 +161,7 @@ func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load
 	for _, l := range written {
 		swap.Packs = append(swap.Packs, l.pack)
 		for _, place := range l.places {
-			swap.From = append(swap.From, place.Pack.Id)
+			swap.From = append(swap.From, cmp.Or(l.from, place.Pack.Id))
 		}
 	}
 	if len(written) == 0 {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -30,6 +31,7 @@ const (
 type rewriter struct {
 	Config
 	mover        *mover
+	packs        *packs.Packs
 	due          backlog
 	recodedBytes atomic.Uint64
 	// Surveys take turns, so that those of one beat do not crowd commits off a small machine.
@@ -54,6 +56,8 @@ type state struct {
 	quiet            bool
 	recoding         recoding
 	raising          raising
+	// relieveFrom is the key of the fallback to go on with.
+	relieveFrom []byte
 }
 
 // queue is the namespaces that need a duty.
@@ -84,7 +88,7 @@ type turn struct {
 }
 
 func newRewriter(c Config) *rewriter {
-	r := &rewriter{Config: c, mover: newMover(c), states: map[uint64]*state{}}
+	r := &rewriter{Config: c, mover: newMover(c), packs: packs.NewUnhurried(c.Net, c.Maps), states: map[uint64]*state{}}
 	slots := 0
 	for _, d := range r.duties() {
 		r.queues, slots = append(r.queues, &queue{duty: d, turns: map[uint64]*turn{}}), slots+d.slots

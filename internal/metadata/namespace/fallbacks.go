@@ -1,0 +1,121 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A pack can be lost after its stores have vouched for it and before its entry applies, and no earlier question excludes that.
+// So a pack that gives up a living block, to an upload or to a swap, stays as a fallback, whose shards are not garbage. The leader
+// ends that once the stores have read the new pack, after the entry. If they cannot, it moves the block again, from the fallback (rule 6).
+
+const (
+	// maxRelieved bounds the keys of one Relieve, and so a page of fallbacks.
+	maxRelieved      = 1000
+	fallbackKeyBytes = 1 + packIDBytes + 8
+)
+
+// addFallback writes a row for each ID that the pack's shards are named by, since a verdict has only the name to go by.
+func (s step) addFallback(pack *blockpb.Pack, moved []*blockpb.Place) {
+	if len(moved) == 0 {
+		return
+	}
+	row := &pb.Fallback{Pack: &blockpb.Pack{Id: pack.GetId(), Scheme: pack.GetScheme(), Size: pack.GetSize(), Shards: pack.GetShards()}}
+	for _, place := range moved {
+		row.Pack.Blocks = append(row.Pack.Blocks, &blockpb.Block{Sha256: place.Block.Sha256, Size: place.Block.Size})
+		row.Offsets = append(row.Offsets, place.Offset)
+	}
+	for i, shard := range row.Pack.Shards {
+		id := cmp.Or(shard.Replacement, pack.Id)
+		if !slices.ContainsFunc(pack.Shards[:i], func(other *blockpb.Shard) bool { return samePack(cmp.Or(other.Replacement, pack.Id), id) }) {
+			s.batch.Put(binary.BigEndian.AppendUint64(idKey(tableFallbacks, id), s.index), row)
+			s.header.Fallbacks++
+		}
+	}
+}
+
+// relieve does nothing the second time, since a key names the entry that made it.
+func (s step) relieve(keys [][]byte) *pb.Result {
+	if len(keys) > maxRelieved || slices.ContainsFunc(keys, func(key []byte) bool { return len(key) != fallbackKeyBytes || key[0] != tableFallbacks }) {
+		return failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", maxRelieved))
+	}
+	for _, key := range keys {
+		row, living := &pb.Fallback{}, &pb.Pack{}
+		if !s.rows.Get(key, row) {
+			continue
+		}
+		s.batch.Delete(key)
+		s.header.Fallbacks--
+		pack, id := row.Pack, packOfKey(key[:1+packIDBytes])
+		s.rows.Get(packKey(pack.GetId()), living)
+		s.addGarbage(pack.GetId(), slices.DeleteFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
+			return !samePack(cmp.Or(shard.Replacement, pack.Id), id) || placeOf(living.Pack, block.NameOf(0, pack, shard)) >= 0
+		}))
+	}
+	return &pb.Result{}
+}
+
+// fallbackFinder reads the rows once for neighbouring shards of one ID.
+type fallbackFinder struct {
+	rows   *tables.Reader
+	header *pb.Header
+	id     *blockpb.PackId
+	packs  []*blockpb.Pack
+}
+
+func (f *fallbackFinder) keeps(name block.ShardName) bool {
+	if f.header.Fallbacks == 0 {
+		return false
+	}
+	if id := idOf(name); f.id == nil || !samePack(id, f.id) {
+		f.id, f.packs = id, nil
+		cursor := f.rows.ScanPrefix(idKey(tableFallbacks, id))
+		defer cursor.Close()
+		for ; cursor.Valid(); cursor.Next() {
+			row := &pb.Fallback{}
+			cursor.Read(row)
+			f.packs = append(f.packs, row.Pack)
+		}
+	}
+	return slices.ContainsFunc(f.packs, func(pack *blockpb.Pack) bool { return placeOf(pack, name) >= 0 })
+}
+
+// fallbacks takes whole rows, until their blocks are many, or the packs that have those now are large.
+func (s *surveyor) fallbacks(settings *varvepb.Settings) *pb.Fallbacks {
+	page, successors, blocks := &pb.Fallbacks{Settings: settings}, map[packName]uint32{}, 0
+	cursor := s.rows.Scan(textKey(tableFallbacks, s.Fallbacks), tables.After(tableKey(tableFallbacks)))
+	defer cursor.Close()
+	for ; cursor.Valid(); cursor.Next() {
+		if len(page.Found) == maxRelieved || blocks >= maxSurveyed || s.bytes > s.MostBytes {
+			page.Next = bytes.Clone(cursor.Key()[1:])
+			break
+		}
+		row, found := &pb.Fallback{}, &pb.Fallbacks_Found{Key: bytes.Clone(cursor.Key())}
+		cursor.Read(row)
+		layout := &blockpb.Pack{Id: row.Pack.GetId(), Scheme: row.Pack.GetScheme(), Size: row.Pack.GetSize(), Shards: row.Pack.GetShards()}
+		for i, b := range row.Pack.GetBlocks() {
+			at := s.known.get(s.rows, b.Sha256)
+			if blocks++; at == nil {
+				continue
+			}
+			successor, known := successors[nameOf(at.Pack)]
+			if !known {
+				pack := readPack(s.rows, at.Pack).Pack
+				successor, page.Successors, s.bytes = uint32(len(page.Successors)), append(page.Successors, pack), s.bytes+uint64(pack.GetSize())
+				successors[nameOf(at.Pack)] = successor
+			}
+			found.Places, found.Successors = append(found.Places, &blockpb.Place{Block: b, Pack: layout, Offset: row.Offsets[i]}), append(found.Successors, successor)
+		}
+		page.Found = append(page.Found, found)
+	}
+	return page
+}
