@@ -24,6 +24,10 @@ import (
 // maxLooks bounds how often one page of references is looked up, each time after stores have said that they lack some shards.
 const maxLooks = 3
 
+// readBackBytes of the packs that a commit names are also read by their stores, which finds rot. To read them all would make a
+// large move or rollback outlast its client, however often it was tried.
+const readBackBytes = block.MaxBytes
+
 // confirmUploads returns a refusal like the gate's of the packs whose receipts no longer hold, or nil.
 func (p *Publish) confirmUploads(uploaded []*blockpb.Pack) (refused *pb.Result) {
 	if p.fresh || len(uploaded) == 0 {
@@ -92,10 +96,17 @@ func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTrans
 // Millions of small files lie in few packs, and take longer to look up than a client waits. So once it has spent as many pages as
 // all the namespace's packs would fill, it asks about those instead, and goes on only if one of them cannot be read.
 func (g *Gateway) confirm(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
+	readBytes := readBackBytes
+	if asked.Of == pb.ListReferences_OF_ALL {
+		readBytes = 0
+	}
 	for pages, triedAll := uint64(1), false; ; pages++ {
-		page, standings, err := g.confirmPage(ctx, ns, asked)
+		page, standings, err := g.confirmPage(ctx, ns, asked, readBytes)
 		if err != nil {
 			return nil, g.checkSuccessor(ctx, ns, err)
+		}
+		for _, pack := range page.Packs {
+			readBytes -= int(pack.Size)
 		}
 		if i := slices.IndexFunc(standings, func(s packs.Standing) bool { return !s.Readable() }); i >= 0 {
 			return errUnconfirmed(page.Paths[i], standings[i].Lost()), nil
@@ -125,13 +136,13 @@ func (g *Gateway) confirm(ctx context.Context, ns *clusterpb.Namespace, asked *p
 
 // confirmPage tells the log of the shards that stores lack, which has them rebuilt, and then looks again: they may only have
 // been collected, after their blocks had moved.
-func (g *Gateway) confirmPage(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (*pb.References, []packs.Standing, error) {
+func (g *Gateway) confirmPage(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, readBytes int) (*pb.References, []packs.Standing, error) {
 	for look := 1; ; look++ {
 		answer, _, err := g.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}})
 		if err != nil {
 			return nil, nil, err
 		}
-		standings := g.packs.ConfirmReadable(ctx, ns.Id, answer.References.Packs)
+		standings := g.packs.ConfirmReadable(ctx, ns.Id, answer.References.Packs, readBytes)
 		var lacking []block.ShardName
 		for i := range standings {
 			lacking = append(lacking, standings[i].Lacking(ns.Id)...)

@@ -355,6 +355,10 @@ func (u *upload) rewrite(packs []*blockpb.Pack, refusals []*pb.Refusal) error {
 			return err
 		}
 		packs[refusal.Pack], err = u.g.packs.Rewrite(u.ctx, u.ns.Id, old, fresh.NextPack(), refusal.Scheme)
+		if errs.Is(err, errs.Unavailable) && refusal.Scheme.Data > 1 && u.scheme(int(old.Blocks[0].Size)).GetData() == 1 {
+			// Only an older copy of some block calls for a stripe, and too few stores are left for one. Copies can be as strong.
+			packs[refusal.Pack], err = u.g.packs.Rewrite(u.ctx, u.ns.Id, old, fresh.NextPack(), &block.Scheme{Data: 1, Parity: refusal.Scheme.Parity})
+		}
 		if errs.Is(err, errs.Damaged) {
 			// Nothing that was saved is harmed, and the sender still has the bytes.
 			return errs.New(errs.Unavailable, "the upload was lost before it could be committed; nothing was applied")

@@ -54,18 +54,16 @@ func (p *Packs) ConfirmReceipts(ctx context.Context, namespace uint64, packs []*
 	return p.newInquiry(namespace, packs, nil).run(ctx, receiptPatience, (*Standing).Whole)
 }
 
-// ConfirmReadable asks the stores about some packs, and waits for no more of them than it takes to read each.
-func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
-	return p.newInquiry(namespace, packs, nil).run(ctx, basePatience, (*Standing).Readable)
-}
-
-// ConfirmSound is ConfirmReadable, but has the stores read all of each shard.
-func (p *Packs) ConfirmSound(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
+// ConfirmReadable asks the stores about some packs, and waits for no more of them than it takes to read each. They also read
+// all their shards of the first packs, until those add up to readBytes.
+func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
 	spans, bytes := make([]*storepb.Span, len(packs)), 0
 	for i, pack := range packs {
-		spans[i], bytes = &storepb.Span{Length: uint32(block.ShardBytes(pack.Scheme, int(pack.Size)))}, bytes+int(pack.Size)
+		if spans[i] = (&storepb.Span{}); bytes < readBytes {
+			spans[i].Length, bytes = uint32(block.ShardBytes(pack.Scheme, int(pack.Size))), bytes+int(pack.Size)
+		}
 	}
-	return p.newInquiry(namespace, packs, spans).run(ctx, patienceFor(bytes), (*Standing).Readable)
+	return p.newInquiry(namespace, packs, spans).run(ctx, min(patienceFor(bytes), 2*basePatience), (*Standing).Readable)
 }
 
 // Verify has the stores read their parts of some blocks, and reports for each whether all of them are sound. Those that

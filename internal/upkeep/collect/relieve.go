@@ -3,6 +3,7 @@ package collect
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -33,7 +34,7 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	}
 	page := answer.Fallbacks
 	t.state.relieveFrom = page.Next
-	standings := r.packs.ConfirmSound(ctx, ns.Id, page.Successors)
+	standings := r.packs.ConfirmReadable(ctx, ns.Id, page.Successors, math.MaxInt)
 	relieve, stranded := &pb.Relieve{}, make([][]*blockpb.Place, len(standings))
 	for _, found := range page.Found {
 		needed := false
