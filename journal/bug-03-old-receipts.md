@@ -19,7 +19,7 @@ so it missed the transaction's case, and it refuses too much: one crash has ever
 
 **The window that remains.** A pack that loses more than its parity after its stores have answered, and before the entry applies, unless the log hears of
 it first. That is one round of the log, or the length of an election, or of a large commit's turn and check. Such a loss is concurrent with the commit, and no order
-of questions excludes it. And the stores do not read the bytes for this question, so rot that no read or scrub has met passes it.
+of questions excludes it. And the stores read [only some](bug-05-copies-of-lost-bytes.md#rot) of the bytes for this question, so rot that no read or scrub has met can pass it.
 
 **Tests.** In `internal/gateway`: `TestAnUploadWhoseFirstBlockIsLostBeforeItsEndIsNotAcknowledged`, `TestAnUploadThatHasLostOneCopyUnseenIsWrittenAgain`,
 `TestNoReferenceIsPublishedToABlockThatWasLostUnseen`.
@@ -28,3 +28,8 @@ of questions excludes it. And the stores do not read the bytes for this question
 is silent. A transaction's commit, a merge and a large commit pay a query and a call to the stores for every 1,024 packs or 20,000 blocks, but no more than twice what all the
 namespace's packs would take, unless one of those cannot be read. They are `unavailable` while one of their files cannot be read.
 New fields: `unconfirmed` in two commands, the query `ListReferences`, and `sound` and `spans` in a store's `Lacks`. An older replica would ignore `unconfirmed`, so builds must not be mixed.
+
+**Still open: the window.** Whatever is asked last, the stores can die after their answer and before the client has its own, and no node can tell that from their dying a moment
+later. A question after the entry would only move the window, and could not take back a version that readers have seen. So it can be shortened but not closed. It is longest for a large commit,
+and for a small one that it holds up, and asking again while they wait has not been tried. The window no longer costs an older version anything ([bug 2](bug-02-equal-bytes-destroy-a-snapshot.md)).
+`TestAnUploadThatIsLostOnItsWayToTheLogIsNotAcknowledged` in `internal/gateway` shows it, as the expected failure `loss-in-flight`.

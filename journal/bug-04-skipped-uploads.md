@@ -20,3 +20,7 @@ the commit that brought such a block goes on alone.
 **Cost.** To skip a block, its stores read all its shards; no bytes cross the network. A resumable upload is so read back once before its commit. While one of a block's
 stores is silent, `FindBlocks` takes 3 s or more, and the block is sent. A small file whose bytes the namespace has as a stripe leaves its batch, and is written three times
 and proposed three times, and its gateway takes a new lease. Entries of commits and batches apply differently, so builds must not be mixed.
+
+**A refusal that the fix caused.** With a node or a zone dead, and too few stores left for a stripe, a small put failed if the namespace had its bytes as a stripe: the gate asked for a stripe
+until the nodes were marked down, which is never while the root is down. The gateway now writes as many copies as survive the same losses, if it cannot write the stripe.
+`TestASmallFileThatTheNamespaceHasAsAStripeCanBePutWhileAZoneIsDead` in `internal/gateway` shows it. `test/python` tries the healing through Python's `upload`.

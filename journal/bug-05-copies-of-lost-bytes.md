@@ -17,3 +17,15 @@ used a copy as its write that needs nothing but the log. Without a majority a co
 
 **Cost.** A copy, move or rollback pays a query and a call to the stores, and is refused while its source cannot be read, where it used to succeed.
 A transaction's commit applies differently, and a staged commit's row has a new field, so builds must not be mixed.
+
+`test/s3` tries a copy and two kinds of upload in parts through the door, and `TestACopyThatLosesItsMajorityIsUnknownUntilItIsSettled` in `test/endtoend` leaves a copy in doubt again.
+
+## Rot
+
+The stores looked only at the front of a shard, so a rollback could still put a file that had rotted in the place of one that read. They now read the first 64 MiB of the packs that a commit names.
+`TestNoReferenceIsPublishedToABlockThatHasRottedUnseen` in `internal/gateway` shows it. That costs a copy, move, rollback or transaction's commit up to 64 MiB of reading, times its protection,
+spread over the stores; no bytes cross the network. A pack is judged as a whole, so a sound small file is refused if its neighbours have rotted in too many shards, until it has been salvaged.
+
+**Still open** beyond those 64 MiB. To read all would make a move of terabytes take hours, where a client waits 40 s and then begins again, so that it could never succeed. It needs a commit that is a job
+which can be resumed, and that has not been tried. Nothing is destroyed: the copy shares the fate of its source, and a rollback leaves the version before it as it was.
+`TestALargeCopyIsRefusedIfItsLastFileHasRottedUnseen` shows it, as the expected failure `unseen-rot`.
