@@ -70,12 +70,16 @@ func errHeldUp() error {
 	return err
 }
 
+// intendedPaths leaves out those that yield to theirs, since the commit does not change them.
 func (s step) intendedPaths(lease uint64) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		intents := s.rows.ScanPrefix(numberKey(tableIntents, lease))
 		defer intents.Close()
-		for intents.Valid() && yield(pathOf(intents, numberedBytes, 0)) {
-			intents.Next()
+		for ; intents.Valid(); intents.Next() {
+			intent := &pb.Intent{}
+			if intents.Read(intent); !intent.Yields && !yield(pathOf(intents, numberedBytes, 0)) {
+				return
+			}
 		}
 	}
 }
