@@ -127,6 +127,7 @@ func (m *ListObjects) CloneVT() *ListObjects {
 	r.AfterVersion = m.AfterVersion
 	r.Limit = m.Limit
 	r.Versions = m.Versions
+	r.Began = m.Began
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -187,6 +188,7 @@ func (m *Listing) CloneVT() *Listing {
 	r.AfterVersion = m.AfterVersion
 	r.At = m.At
 	r.Upload = m.Upload.CloneVT()
+	r.Began = m.Began
 	r.Completed = m.Completed.CloneVT()
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Listed, len(rhs))
@@ -542,6 +544,13 @@ func (m *ListObjects) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Began != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Began))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Versions {
 		i--
 		if m.Versions {
@@ -729,6 +738,13 @@ func (m *Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Began != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Began))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Completed != nil {
 		size, err := m.Completed.MarshalToSizedBufferVT(dAtA[:i])
@@ -1051,6 +1067,9 @@ func (m *ListObjects) SizeVT() (n int) {
 	if m.Versions {
 		n += 2
 	}
+	if m.Began != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Began))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1132,6 +1151,9 @@ func (m *Listing) SizeVT() (n int) {
 	if m.Completed != nil {
 		l = m.Completed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Began != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Began))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2089,6 +2111,25 @@ func (m *ListObjects) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Versions = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Began", wireType)
+			}
+			m.Began = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Began |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2624,6 +2665,25 @@ func (m *Listing) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Began", wireType)
+			}
+			m.Began = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Began |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1787,6 +1787,8 @@ type Transaction struct {
 	// The paths that its last conflict listed, in order, and the head at that time.
 	Contested   []string `protobuf:"bytes,34,rep,name=contested,proto3" json:"contested,omitempty"`
 	ContestedAt uint64   `protobuf:"varint,35,opt,name=contested_at,json=contestedAt,proto3" json:"contested_at,omitempty"`
+	// The last entry that wrote a file in a long transaction.
+	Written uint64 `protobuf:"varint,120,opt,name=written,proto3" json:"written,omitempty"`
 	// The upload that a spill's commit completes.
 	Completes     *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1956,6 +1958,13 @@ func (x *Transaction) GetContestedAt() uint64 {
 	return 0
 }
 
+func (x *Transaction) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
 func (x *Transaction) GetCompletes() *Object {
 	if x != nil {
 		return x.Completes
@@ -1968,7 +1977,11 @@ type Job struct {
 	Change *varvepb.Change        `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	From   string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// As in a command's Change.
-	Id            []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// A branch outlives a job that fails, and so must not be left with half of it. Its copy, move or restore is first
+	// planned to the end without writing anything. Once it has passed that trial, nothing stops it.
+	OnTrial       bool `protobuf:"varint,120,opt,name=on_trial,json=onTrial,proto3" json:"on_trial,omitempty"`
+	Passed        bool `protobuf:"varint,121,opt,name=passed,proto3" json:"passed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2024,6 +2037,20 @@ func (x *Job) GetId() []byte {
 	return nil
 }
 
+func (x *Job) GetOnTrial() bool {
+	if x != nil {
+		return x.OnTrial
+	}
+	return false
+}
+
+func (x *Job) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
 // Intent is a transaction's write to a path, or without a file its deletion.
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2044,8 +2071,12 @@ type Intent struct {
 	Base uint64 `protobuf:"varint,8,opt,name=base,proto3" json:"base,omitempty"`
 	// An attempt to commit sets these, and may still fail, so neither changes what the transaction reads. The commit
 	// leaves out an intent that yields to theirs. One that is implied puts back, for ours, what the base has under a claim.
-	Yields        bool `protobuf:"varint,9,opt,name=yields,proto3" json:"yields,omitempty"`
-	Implied       bool `protobuf:"varint,10,opt,name=implied,proto3" json:"implied,omitempty"`
+	Yields  bool `protobuf:"varint,9,opt,name=yields,proto3" json:"yields,omitempty"`
+	Implied bool `protobuf:"varint,10,opt,name=implied,proto3" json:"implied,omitempty"`
+	// The entry that wrote it, by which a listing of several pages knows what was written since its first.
+	Written uint64 `protobuf:"varint,120,opt,name=written,proto3" json:"written,omitempty"`
+	// Its file was moved here from a path of the base, so to leave it out would leave the file nowhere.
+	Moved         bool `protobuf:"varint,121,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2146,6 +2177,20 @@ func (x *Intent) GetYields() bool {
 func (x *Intent) GetImplied() bool {
 	if x != nil {
 		return x.Implied
+	}
+	return false
+}
+
+func (x *Intent) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
+func (x *Intent) GetMoved() bool {
+	if x != nil {
+		return x.Moved
 	}
 	return false
 }
@@ -2666,7 +2711,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xfc\x05\n" +
+	" \x01(\x04R\x0eforTransaction\"\x96\x06\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2688,17 +2733,20 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\von_conflict\x18! \x01(\tR\n" +
 	"onConflict\x12\x1c\n" +
 	"\tcontested\x18\" \x03(\tR\tcontested\x12!\n" +
-	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x125\n" +
+	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x12\x18\n" +
+	"\awritten\x18x \x01(\x04R\awritten\x125\n" +
 	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_SPILL\x10\x01\x12\x12\n" +
-	"\x0eKIND_READ_ONLY\x10\x02\"S\n" +
+	"\x0eKIND_READ_ONLY\x10\x02\"\x86\x01\n" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\fR\x02id\"\xb9\x02\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x19\n" +
+	"\bon_trial\x18x \x01(\bR\aonTrial\x12\x16\n" +
+	"\x06passed\x18y \x01(\bR\x06passed\"\xe9\x02\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +
@@ -2711,7 +2759,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04base\x18\b \x01(\x04R\x04base\x12\x16\n" +
 	"\x06yields\x18\t \x01(\bR\x06yields\x12\x18\n" +
 	"\aimplied\x18\n" +
-	" \x01(\bR\aimpliedB\r\n" +
+	" \x01(\bR\aimplied\x12\x18\n" +
+	"\awritten\x18x \x01(\x04R\awritten\x12\x14\n" +
+	"\x05moved\x18y \x01(\bR\x05movedB\r\n" +
 	"\v_if_version\"\x98\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +

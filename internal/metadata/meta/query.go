@@ -15,6 +15,8 @@ import (
 const (
 	queryWorkers      = 16
 	maxWaitingQueries = 8192
+	// pageTime ends a page early, so that it comes while its search still waits.
+	pageTime = slowPatience / 2
 )
 
 func (s *Server) runQueries(ctx context.Context) {
@@ -109,7 +111,15 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 	if err := query.UnmarshalVT(c.Body); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed query: %v", err)
 	}
-	return s.answer(c.Group, query)
+	var voters []uint64
+	if c.Vouch {
+		voters = s.host.Vouch(c.Group, func(entry []byte) bool { return namespace.MayWithdraw(entry, query) })
+	}
+	answer, err := s.answer(c.Group, query)
+	if err == nil {
+		answer.VouchedAmong = voters
+	}
+	return answer, err
 }
 
 // Ask is Client.QueryReplica for this node's own replica.
@@ -139,6 +149,7 @@ func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
 		return nil, err
 	}
 	defer rows.Close()
+	rows.SetDue(time.Now().Add(pageTime))
 	if list := query.GetListHeld(); list.GetLoggedAfter() != 0 {
 		entries, err := s.host.CommandsAfter(group, list.LoggedAfter)
 		held := namespace.HeldInLog(rows, entries, list.Node)

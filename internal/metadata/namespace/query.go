@@ -32,12 +32,16 @@ const (
 	listedBlockBytes = 64
 )
 
+// spent says that a page should end, if it has got anywhere. On a slow disk, its work may take longer than anyone waits.
+func spent(rows *tables.Reader) bool { return rows.Work() > maxPageWork || rows.Overdue() }
+
 // query is the answering of one.
 type query struct {
 	rows     *tables.Reader
 	header   *pb.Header
 	loggedMs uint64
 	answer   *pb.Answer
+	watch    *watch
 }
 
 // Answer answers a query from one view of the rows, at a logged time that may be later than theirs.
@@ -51,10 +55,10 @@ func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.A
 			answer = &pb.Answer{Error: errs.New(errs.Unavailable, "a replica's rows make no sense")}
 		}
 	}()
-	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}}
+	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}, watch: &watch{}}
 	q.loggedMs, q.answer.KeepsName = max(loggedMs, q.header.LoggedMs), q.header.HadSnapshot
 	if err := q.run(asked); err != nil {
-		return &pb.Answer{Error: errs.From(err, errs.Invalid)}
+		return &pb.Answer{Error: errs.From(err, errs.Invalid), Withdrawn: q.withdrawn(asked)}
 	}
 	return q.answer
 }
@@ -74,11 +78,11 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Locate:
 		q.answer.Located, err = t.locate(op.Locate)
 	case *pb.Query_List:
-		if q.answer.Listing, err = t.list(op.List); err == nil {
+		if q.answer.Listing, err = q.watch.list(t, op.List); err == nil {
 			q.answer.Listing.Branch = q.answer.Branch
 		}
 	case *pb.Query_ListObjects:
-		q.answer.Objects, err = t.listObjects(op.ListObjects)
+		q.answer.Objects, err = q.watch.listObjects(t, op.ListObjects)
 	case *pb.Query_ListUploads:
 		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
 	case *pb.Query_Log:
@@ -86,7 +90,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Diff:
 		var before tree
 		if before, err = q.tree(op.Diff.GetFromRef()); err == nil {
-			q.answer.Diff, err = t.diff(before, op.Diff)
+			q.answer.Diff, err = q.watch.diff(t, before, op.Diff)
 		}
 	case *pb.Query_Find:
 		q.answer.Found, err = q.find(op.Find)
@@ -131,7 +135,11 @@ func (q query) tree(ref string) (tree, error) {
 	if lease.Transaction.Upload != nil {
 		return tree{}, errUpload(ref)
 	}
-	return treeOf(q.rows, q.header, lease), nil
+	t := treeOf(q.rows, q.header, lease)
+	if lease.Transaction.Kind != pb.Transaction_KIND_READ_ONLY {
+		q.watch.follow(&t.layers[0], q.header.Applied)
+	}
+	return t, nil
 }
 
 // DueForRenewal reports whether a transaction that has just been read should have its lease renewed. Every
@@ -206,7 +214,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 	defer w.close()
 	for path := w.peek(); path != ""; path = w.peek() {
 		file := w.take(path)
-		if file != nil && len(page.Files) == limit || path != from && (t.rows.Work() > maxPageWork || blocks > maxPageBlocks || bytes > maxPageBytes) {
+		if file != nil && len(page.Files) == limit || path != from && (spent(t.rows) || blocks > maxPageBlocks || bytes > maxPageBytes) {
 			page.Next = []byte(path)
 			break
 		}
