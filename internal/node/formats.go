@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
@@ -36,7 +37,7 @@ func checkFormats(c Config) error {
 	}
 	found, own := &fleetpb.Formats{}, ownFormats()
 	switch err := membership.LoadRecord(c.FS, c.Dir, formatsFile, found); {
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, membership.ErrChecksum):
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, membership.ErrChecksum) || errors.Is(err, syscall.EIO):
 		if err := membership.SaveRecord(c.FS, c.Dir, formatsFile, own); err != nil {
 			c.Log.Warn("cannot record the directory's format", "error", err)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +32,9 @@ func LoadIdentity(files vfs.FS, dir string) (*membershippb.Identity, error) {
 	case err == nil && spareErr == nil && proto.Equal(identity, spare):
 		return identity, nil
 	case err == nil:
+	case errors.Is(err, syscall.EIO) && spareErr == nil:
+		// Without a sound spare this is no proof of loss, since the whole disk may be failing reads for a while.
+		identity = spare
 	case !lost(err):
 		return nil, err
 	case spareErr == nil:
