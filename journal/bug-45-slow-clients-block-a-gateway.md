@@ -14,4 +14,10 @@
 **Tests.** `TestOneKeysSlowReaders…`, `TestOneKeysSlowSenders…`, `TestAFewSlowReadersOfAFullBlock…`, `TestCommitsThatAreOnlyAnnouncedHoldNoMemory`, `TestS3DocumentsThatAreOnlyAnnouncedHoldNoMemory`.
 
 **Cost.** One flow fills two full blocks at a time on a gateway, where it could fill three, and its downloads hold 192 MiB. Where versions expire, a read of 16 to 128 MiB may cost a hold's entries.
-A large `Commit` may be refused after some of its bytes. Speed was not measured. Two flows that both keep sending slowly can still take all the room for full blocks.
+A large `Commit` may be refused after some of its bytes. Speed was not measured.
+
+**Two keys.** Three slow uploads of two keys still held all the room for full blocks, and everyone else's were refused. No sharing of memory cures that, and to drop the holders would starve honest slow senders.
+So a block that has waited its 8 s now arrives in a nameless file (`gateway.Spool`), and takes a buffer only once it is whole. It is checked by CRC32C as it is read back, since its hashes are made afterwards.
+Senders together now fill two full blocks at 4+2, so that the pool has room for that buffer. `TestTwoKeysSlowSendersLeaveMemoryForAThirds` shows it.
+The cost: such an upload waits 8 s once, and its blocks are written to the gateway's disk and read again; up to one block for each upload, never of the disk's reserve. Speed was not measured.
+It is refused as before if that disk is full, or if the gateway's memory is set so low that it holds only one full block.

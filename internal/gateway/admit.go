@@ -57,7 +57,7 @@ func (g *Gateway) Refusals() map[string]uint64 {
 	return map[string]uint64{
 		"commit_queue": g.commits.Refused(),
 		"read_queue":   g.reads.Refused(),
-		"memory":       g.changes.Refused() + g.smallUploads.Refused() + g.largeUploads.Refused() + g.fetched.Refused() + g.filling.Refused() + g.refusals.buffers.Load(),
+		"memory":       g.changes.Refused() + g.smallUploads.Refused() + g.largeUploads.Refused() + g.fetched.Refused() + g.refusals.buffers.Load(),
 		"staging":      g.refusals.staging.Load(),
 		"stalled":      g.refusals.stalled.Load(),
 	}

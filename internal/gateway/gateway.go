@@ -48,6 +48,8 @@ type Config struct {
 	SmallCluster int
 	// MemoryBytes bounds what requests in flight may hold. 0 means DefaultMemoryBytes.
 	MemoryBytes int64
+	// Spool, if not nil, takes the large blocks that would be refused while others are arriving.
+	Spool *Spool
 	// LeaseLife is how long a lease outlives a gateway that has died. 0 means a minute.
 	LeaseLife time.Duration
 	// TransactionLife is how long a transaction may idle unless its client says. 0 means an hour.
@@ -96,6 +98,7 @@ type Gateway struct {
 	// mostFillingBytes is the most that one buffer counts for in filling.
 	mostFillingBytes int64
 	buffers          *block.Buffers
+	spool            *Spool
 }
 
 // New starts a gateway.
@@ -104,8 +107,8 @@ func New(c Config) *Gateway {
 	// Of the four parts for uploads, three are their intake, and one is left for the copies that batches make.
 	part := memory / 18
 	buffers := block.NewBuffers(13 * part)
-	// By default one flow fills two full blocks at a time, which leaves room for another's, and so do all downloads.
-	fillingBytes := 10 * part
+	// By default senders fill two full blocks at a time, which leaves room for one from the spool, and so do all downloads.
+	fillingBytes := 9 * part
 	leaseLife := cmp.Or(c.LeaseLife, DefaultLeaseLife)
 	g := &Gateway{
 		net:              c.Net,
@@ -126,6 +129,7 @@ func New(c Config) *Gateway {
 		unheld:           semaphore.NewWeighted(2 * part),
 		mostFillingBytes: fillingBytes * 3 / 4,
 		buffers:          buffers,
+		spool:            c.Spool,
 		records:          newRecords(c.Log),
 	}
 	g.commits, g.reads = newLimiters(cmp.Or(c.QueueDelay, DefaultQueueDelay))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -66,7 +67,8 @@ func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *
 	ns.Replicas = ns.Founders
 	maps.Merge(first)
 	net := mesh.Net(gatewayNode)
-	g := New(Config{Net: net, Maps: maps, Meta: meta.NewClient(net, maps), LeaseLife: leaseLife, Log: log})
+	spool := &Spool{FS: vfs.Default, Path: filepath.Join(t.TempDir(), "spool")}
+	g := New(Config{Net: net, Maps: maps, Meta: meta.NewClient(net, maps), Spool: spool, LeaseLife: leaseLife, Log: log})
 	t.Cleanup(g.Close)
 	return &rig{g, t, mesh, disks, dirs}
 }

@@ -42,7 +42,11 @@ func (u *upload) startFilling(bufferBytes int) (done func(), err error) {
 		return func() {}, nil
 	}
 	weight := min(int64(bufferBytes), u.g.mostFillingBytes)
-	return func() { u.g.filling.Give(u.flow, weight) }, u.g.filling.Take(u.ctx, u.flow, weight, memoryPatience)
+	patience := memoryPatience
+	if u.spooled {
+		patience, u.spooled = 0, false // It has waited for these senders before.
+	}
+	return func() { u.g.filling.Give(u.flow, weight) }, u.g.filling.Take(u.ctx, u.flow, weight, patience)
 }
 
 func (u *upload) shares() *admission.Shares {

@@ -60,6 +60,8 @@ type upload struct {
 	burst burst
 	// began is set once some bytes have gone into a pack.
 	began bool
+	// spooled is set if its last large block came by way of the disk.
+	spooled bool
 	// skipped are the piece's blocks that the sender has left out.
 	skipped []*blockpb.Block
 
@@ -180,7 +182,7 @@ func (u *upload) block(content io.Reader, mostBytes int) (b *blockpb.Block, ende
 	scheme := u.scheme(n)
 	filled, err := u.startFilling(block.CodedBytes(scheme, mostBytes))
 	if err != nil {
-		return nil, false, err
+		return u.spooledBlock(content, start, ended, mostBytes, err)
 	}
 	defer filled()
 	buffer, err := u.buffer(scheme, mostBytes)
@@ -198,8 +200,14 @@ func (u *upload) block(content io.Reader, mostBytes int) (b *blockpb.Block, ende
 			return nil, false, err
 		}
 	}
-	b = &blockpb.Block{Size: uint32(n)}
-	return b, ended, u.write(buffer[:n], scheme, func(data []byte) []*blockpb.Block {
+	b, err = u.writeLarge(buffer[:n], scheme, hasher)
+	return b, ended, err
+}
+
+// writeLarge makes a pack of one block.
+func (u *upload) writeLarge(data []byte, scheme *block.Scheme, hasher *block.Hasher) (*blockpb.Block, error) {
+	b := &blockpb.Block{Size: uint32(len(data))}
+	return b, u.write(data, scheme, func(data []byte) []*blockpb.Block {
 		described := hasher.Describe(data)
 		if b.Sha256 = described.Sha256; !u.firstSight(b) {
 			return nil

@@ -19,6 +19,7 @@ import (
 // and two small files that consensus keeps beside its folder.
 const (
 	lockFile    = "lock"
+	spoolFile   = "spool"
 	storeFolder = "store"
 	metaFolder  = "meta"
 )
