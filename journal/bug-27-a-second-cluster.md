@@ -8,8 +8,14 @@ acknowledged files, and was given versions twice. Keys and TLS did not help, sin
 **Fix.** `init` always waits, and only then asks its addresses. A request carries `Varve-Cluster`, and a node of another cluster refuses it as `unavailable`, so the client goes on to the next.
 The Go and Python clients take the ID from the config's `cluster_id`, which `varve dev`, `key create --write-config` and `varve config --cluster-id` write, or else from the first reply.
 
-**What cannot be had.** A blank node that its cluster cannot reach cannot tell that there is one. A client that was never told an ID, as S3's are not, cannot tell which of two clusters is meant.
+**What cannot be had.** A blank node that its cluster cannot reach cannot tell that there is one. A request with neither an ID nor a key, as an anonymous S3 client's, holds nothing by which to tell which of two clusters is meant.
 
 **Tests.** `TestInitWaitsToBeCalledEvenIfAllItsAddressesAreBlank`, `TestAClientKeepsToItsClusterWhenAnAddressBecomesAnothers`, `python/tests/test_clusters.py`.
 
 **Cost.** `init` answers no sooner than 2.5 s after its node's start. A request has one more header, which older nodes ignore.
+
+**The first admin key.** It was the same in every cluster of one token, so with it an S3 client, or a config without `cluster_id`, was still told by the second cluster that its files were missing.
+The access key that `varve config`, `varve dev` and `key list` give for it now follows from the cluster's ID (`trust.FirstKeyOf`), and any other cluster denies it. The map's record is unchanged.
+The common name still works, with a secret that only a holder of the token can derive and that no command gives out any more; tests and the lab use it. A config written before this has it, and should be written anew.
+The cost: without `--cluster-id`, `varve config` must reach a node, and refuses endpoints of two clusters.
+Tests: `TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn`, `TestTheFirstKeyThatIsWrittenForOneClusterIsDeniedByAnotherWithTheSameToken`.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -11,7 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
 // clientConfig is the config file, under the environment's key and the flags' endpoints.
@@ -61,14 +65,14 @@ func (a *app) configCommand() *cobra.Command {
 		Use:   "config --endpoint ADDR,... [FILE]",
 		Short: "Write a config file with the cluster's first admin key, from its token",
 		Long: `Write a client's config to FILE, or to the default place, and the certificate of the cluster's authority beside it.
-Both follow from the token, so no node is asked. Neither file may exist yet, unless it would stay the same.`,
+Both follow from the token and the cluster's ID, for which the endpoints are asked unless it is given. Neither file may exist yet, unless it would stay the same.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	tokenFile := addTokenFlag(command)
-	command.Flags().StringVar(&accessKey, "access-key", trust.FirstAccessKey, "the key to write, such as one whose secret has been lost")
+	command.Flags().StringVar(&accessKey, "access-key", "", "the key to write, such as one whose secret has been lost (default: the first admin key)")
 	command.Flags().StringVar(&clusterID, "cluster-id", "", "the cluster's ID, as init and status give it, so that no other cluster at these addresses is taken for it")
 	command.Flags().BoolVar(&systemCA, "system-ca", false, "the gateways have your own certificate (--tls-cert), which the system trusts")
-	command.RunE = func(_ *cobra.Command, args []string) error {
+	command.RunE = func(command *cobra.Command, args []string) error {
 		file := append(args, defaultConfigFile())[0]
 		authority, err := findAuthority(*tokenFile)
 		if err == nil && (authority == nil || len(a.endpoints) == 0 || file == "") {
@@ -78,6 +82,14 @@ Both follow from the token, so no node is asked. Neither file may exist yet, unl
 			return err
 		}
 		a.started = true
+		if accessKey == "" || accessKey == trust.FirstAccessKey {
+			if clusterID == "" {
+				if clusterID, err = askClusterID(command.Context(), authority, a.endpoints); err != nil {
+					return err
+				}
+			}
+			accessKey = trust.FirstKeyOf(clusterID)
+		}
 		config, certificates := client.Config{ClusterID: clusterID, AccessKey: accessKey, SecretKey: authority.Secret(accessKey)}, authority.PEM()
 		for _, endpoint := range a.endpoints {
 			if !strings.Contains(endpoint, "://") {
@@ -94,6 +106,24 @@ Both follow from the token, so no node is asked. Neither file may exist yet, unl
 		return a.print(map[string]string{"config": file, "access_key": accessKey}, func(p page) { p.line("wrote %s; keep it private", file) })
 	}
 	return command
+}
+
+// askClusterID returns the one cluster that the endpoints are of. It asks as a node, since it has no key yet.
+func askClusterID(ctx context.Context, authority *trust.Authority, endpoints []string) (id string, err error) {
+	var addresses []string
+	for _, endpoint := range endpoints {
+		addresses = append(addresses, strings.TrimRight(strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://"), "/"))
+	}
+	for _, standing := range membership.NewGreeter(authority.Identity().Dial(nil)).GreetAll(ctx, addresses, &membershippb.Greeting{}) {
+		said := standing.GetClusterId()
+		if id = cmp.Or(id, said); said != "" && said != id {
+			return "", invalid("the endpoints are of two clusters, %s and %s; give --cluster-id", id, said)
+		}
+	}
+	if id == "" {
+		return "", errs.New(errs.Unavailable, "no endpoint answers as a node of a cluster with this token; give --cluster-id, as init printed it")
+	}
+	return id, nil
 }
 
 // writeConfig puts the certificates, if any, beside the config, so that the two can be handed on together.

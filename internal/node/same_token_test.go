@@ -11,28 +11,40 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 )
 
-// A key that was created is of one cluster. The first admin key is the same in all that have the token.
-func TestOnlyTheFirstKeyTakesASecondClusterWithTheSameTokenForItsOwn(t *testing.T) {
+// Every key that is handed out is of one cluster, the first admin key too. A caller who has none shows nothing to tell by.
+func TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn(t *testing.T) {
 	l, token := locked{site: newSite(t)}, trust.NewToken()
-	l.lock(token, l.found("a"))
-	created := l.newKey("lab", client.KeyOptions{Admin: true})
-	l.await("the put", func() bool {
-		return l.send(created, l.nodes[0], "PUT /tiles/a", strings.NewReader("a")).status == http.StatusOK
-	})
-	must(t, l.nodes[0].stop())
-	l.lock(token, l.found("a"))
-
+	authority, err := trust.NewAuthority(token)
+	must(t, err)
+	found := func() (first client.Key) {
+		l.lock(token, l.found("a"))
+		must(t, l.admin.SetPublic(t.Context(), "tiles", true))
+		keys, err := l.admin.ListKeys(t.Context())
+		must(t, err)
+		return client.Key{AccessKey: keys[0].AccessKey, SecretKey: authority.Secret(keys[0].AccessKey)}
+	}
 	get := func(key client.Key) (a answer) {
 		l.await("an answer", func() bool { a = l.send(key, l.nodes[0], "GET /tiles/a", nil); return a.status/100 != 5 })
 		return a
 	}
-	stat := func(key client.Key) error {
+	first := found()
+	keys := map[string]client.Key{"the first key": first, "a created key": l.newKey("lab", client.KeyOptions{Admin: true})}
+	l.await("the put", func() bool {
+		return l.send(first, l.nodes[0], "PUT /tiles/a", strings.NewReader("a")).status == http.StatusOK
+	})
+	must(t, l.clientWith(keys["a created key"], l.nodes[0]).RevokeKey(t.Context(), "admin"))
+	if a := get(first); a.status != http.StatusForbidden {
+		t.Errorf("the first key gets %d %s once it is revoked", a.status, a.body)
+	}
+	must(t, l.nodes[0].stop())
+	found()
+
+	for name, key := range keys {
 		_, err := l.clientWith(key, l.nodes[0]).Stat(t.Context(), client.Address{Namespace: "tiles", Path: "a"})
-		return err
+		if a := get(key); a.status != http.StatusForbidden || !errs.Is(err, errs.Denied) {
+			t.Errorf("the other cluster answers %s with %d %s, and with %v", name, a.status, a.body, err)
+		}
 	}
-	if a, err := get(created), stat(created); a.status != http.StatusForbidden || !errs.Is(err, errs.Denied) {
-		t.Errorf("the other cluster answers a created key with %d %s, and with %v", a.status, a.body, err)
-	}
-	knownbug.Expect(t, "27, without a cluster's ID", strings.Contains(get(l.first).body, "NoSuchKey") && errs.Is(stat(l.first), errs.NotFound),
-		"with the first admin key, S3 and a config without cluster_id are told by the other cluster that an acknowledged file is not there")
+	knownbug.Expect(t, "27, without a key", strings.Contains(get(client.Key{}).body, "NoSuchKey"),
+		"an S3 client without a key is told by another cluster, which has a public namespace of the same name, that an acknowledged file is not there")
 }

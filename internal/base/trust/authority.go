@@ -14,6 +14,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/base32"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/pem"
@@ -29,13 +30,22 @@ import (
 const (
 	// TokenVariable holds the token where no file does.
 	TokenVariable = "VARVE_TOKEN"
-	// FirstAccessKey is that of the admin key which a cluster is founded with.
+	// FirstAccessKey is that of the admin key which a cluster is founded with. It is the same in all, and so is never handed out: see FirstKeyOf.
 	FirstAccessKey = "VARVEFIRSTADMINKEY00"
+	// FirstKeyPrefix begins that, all that FirstKeyOf returns, and no other access key.
+	FirstKeyPrefix = "VARVEFIRST"
 	// Whoever has seen a certificate can try tokens at leisure, so a password will not do.
 	minTokenBytes = 32
 	// secretBytes makes the 40 characters that S3 tools are used to.
 	secretBytes = 30
 )
+
+// FirstKeyOf is the access key by which people know one cluster's first admin key. Another that has the same token does not know it,
+// so a client that cannot say which cluster it means, as S3's cannot, is denied there, and not told that its files are missing.
+func FirstKeyOf(clusterID string) string {
+	sum := sha256.Sum256([]byte(clusterID))
+	return FirstKeyPrefix + base32.StdEncoding.EncodeToString(sum[:10])[:len(FirstAccessKey)-len(FirstKeyPrefix)]
+}
 
 // Token is the cluster's one secret. It prints as a placeholder, so that no log can hold it by mistake.
 type Token string

@@ -91,7 +91,8 @@ func (c *children) forget(gone *child) {
 }
 
 func (c *children) clusterFile(dir string, authority *trust.Authority) ClusterFile {
-	file := ClusterFile{AccessKey: trust.FirstAccessKey, SecretKey: authority.Secret(trust.FirstAccessKey), CAFile: filepath.Join(dir, authorityFile)}
+	accessKey := trust.FirstKeyOf(c.clusterID)
+	file := ClusterFile{AccessKey: accessKey, SecretKey: authority.Secret(accessKey), CAFile: filepath.Join(dir, authorityFile)}
 	file.ClusterID = c.clusterID
 	for _, node := range c.all {
 		file.Endpoints = append(file.Endpoints, "https://"+node.address)

@@ -68,10 +68,18 @@ func (g *Guard) Secret(accessKey string) string {
 		return secret.(string)
 	}
 	secret := g.authority.Secret(accessKey)
-	if key := g.maps.Map().Key(accessKey); key != nil {
-		g.secrets.Store(key.AccessKey, secret)
+	if keyIn(g.maps.Map(), accessKey) != nil {
+		g.secrets.Store(strings.Clone(accessKey), secret)
 	}
 	return secret
+}
+
+// keyIn returns the key that a caller means, even a revoked one, or nil.
+func keyIn(m *cluster.Map, accessKey string) *clusterpb.Key {
+	if strings.HasPrefix(accessKey, trust.FirstKeyPrefix) && accessKey == trust.FirstKeyOf(m.ClusterID()) {
+		accessKey = trust.FirstAccessKey
+	}
+	return m.Key(accessKey)
 }
 
 // Basic returns the caller that a request names by HTTP Basic authentication.
@@ -92,14 +100,17 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 		return Caller{guard: g}, nil
 	}
 	g.news.keepUp(ctx)
-	key := g.maps.Map().Key(accessKey)
+	key := keyIn(g.maps.Map(), accessKey)
 	if key == nil {
 		heard := g.news.catchUp(ctx)
-		if key = g.maps.Map().Key(accessKey); key == nil && !heard {
+		if key = keyIn(g.maps.Map(), accessKey); key == nil && !heard {
 			return Caller{}, errs.New(errs.Unavailable, "this node has not heard of the key yet, and cannot reach the root group")
 		}
 	}
-	if key == nil || key.Revoked {
+	if key == nil {
+		return Caller{}, errs.New(errs.Denied, "the access key is not of this cluster")
+	}
+	if key.Revoked {
 		return Caller{}, errRevoked()
 	}
 	if key.AccessKey != cluster.Anonymous {

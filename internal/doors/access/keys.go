@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -64,7 +65,7 @@ func (g *Guard) RevokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest) (*va
 	accessKey := r.AccessKey
 	return g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
 		accessKey = cmp.Or(accessKey, m.KeyNamed(r.Name).GetAccessKey())
-		key, err := find(m.Key(accessKey), cmp.Or(r.Name, r.AccessKey))
+		key, err := find(keyIn(m, accessKey), cmp.Or(r.Name, r.AccessKey))
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +107,7 @@ func (g *Guard) ListKeys(ctx context.Context, _ *varvepb.ListKeysRequest) (*varv
 	list := &varvepb.ListKeysResponse{}
 	for _, key := range g.maps.Map().Keys() {
 		if !key.Revoked && key.AccessKey != cluster.Anonymous {
-			list.Keys = append(list.Keys, describe(key))
+			list.Keys = append(list.Keys, g.describe(key))
 		}
 	}
 	slices.SortFunc(list.Keys, func(a, b *varvepb.Key) int { return cmp.Compare(a.Name, b.Name) })
@@ -131,7 +132,7 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 		case err != nil:
 			return nil, err
 		case proto.Equal(key, m.Key(key.AccessKey)):
-			return describe(key), nil
+			return g.describe(key), nil
 		case proto.Equal(key, refused):
 			return nil, refusal
 		}
@@ -140,7 +141,7 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 		}
 		_, err = g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}})
 		if !errs.Is(err, errs.Conflict) {
-			return describe(key), err
+			return g.describe(key), err
 		}
 		refused, refusal = key, err
 	}
@@ -154,6 +155,10 @@ func (g *Guard) refresh(ctx context.Context) error {
 	return meta.Permitted(ctx)
 }
 
-func describe(key *clusterpb.Key) *varvepb.Key {
-	return &varvepb.Key{Name: key.Name, AccessKey: key.AccessKey, Admin: key.Admin, Grants: key.Grants}
+func (g *Guard) describe(key *clusterpb.Key) *varvepb.Key {
+	accessKey := key.AccessKey
+	if accessKey == trust.FirstAccessKey {
+		accessKey = trust.FirstKeyOf(g.maps.Map().ClusterID())
+	}
+	return &varvepb.Key{Name: key.Name, AccessKey: accessKey, Admin: key.Admin, Grants: key.Grants}
 }
