@@ -13,5 +13,8 @@ S3 asks again after each document. In a node's first 8 seconds a request waits u
 
 **Tests.** `TestAGatewayThatWasCutOffObeysNoOrderOfAKeyThatHasLostItsRight`, `TestAnS3DocumentThatOutlastsItsKeyDoesNothingAndLearnsNothing`, `TestAGatewayThatStartsOnAnOldMapTakesNoRevokedKeyWhileTheRootAnswers`.
 
+**Reads too.** Only the native door's methods and S3's deletion of a bucket carried the check at first. So a revoked key could still list, over S3, a namespace that was made after its revocation, and read the cluster's status.
+Now every S3 request and every read of a file carries it, and it is asked again before a status, a list of nodes or of namespaces, and a removal's first step. `TestAGatewayThatWasCutOffShowsARevokedKeyNothingThatCameLater` shows it.
+
 **Cost.** No more messages. The first requests to a node that starts while the root is down wait 2 s, and not 250 ms. A gateway that stays cut off from the root still takes the keys that it knows,
 for all that needs no root.

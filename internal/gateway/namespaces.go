@@ -94,6 +94,9 @@ func (g *Gateway) ListNamespaces(ctx context.Context, _ *varvepb.ListNamespacesR
 	if _, err := g.meta.Refresh(ctx); err != nil {
 		return nil, err
 	}
+	if err := meta.Permitted(ctx); err != nil {
+		return nil, err
+	}
 	list := &varvepb.ListNamespacesResponse{}
 	for _, ns := range g.maps.Map().Namespaces() {
 		if ns.Tombstone == nil {

@@ -200,9 +200,9 @@ func (c Caller) MayOperate() error {
 	return c.refusal("the rights of the cluster's admin")
 }
 
-// HasKey returns nil unless the caller is anonymous.
+// HasKey returns nil unless the caller is anonymous, or has been revoked.
 func (c Caller) HasKey() error {
-	if c.Anonymous() {
+	if c.Anonymous() || !c.guard.Open() && c.guard.maps.Map().Key(c.accessKey).GetRevoked() {
 		return c.refusal("a key")
 	}
 	return nil

@@ -78,7 +78,8 @@ func (d *door) openFile(r *http.Request, caller access.Caller, a gateway.Address
 	if err := checkReadHeaders(r); err != nil {
 		return nil, false, err
 	}
-	asked, ctx, open := r.Header.Get("Range"), caller.Context(r.Context()), d.gateway.Open
+	ctx := access.While(caller.Context(r.Context()), func() error { return caller.MayRead(r.Context(), a.Namespace, a.Ref) })
+	asked, open := r.Header.Get("Range"), d.gateway.Open
 	if r.Method == http.MethodHead {
 		open = d.gateway.Peek
 	}

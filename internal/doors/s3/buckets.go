@@ -88,8 +88,7 @@ func (r *request) deleteBucket() error {
 	if r.ref != "" {
 		return notImplemented("ending a transaction or a branch; use `varve txn` or `varve branch`")
 	}
-	ctx := access.While(r.ctx, func() error { return r.caller.May(r.ctx, access.Admin, r.namespace) })
-	_, err := r.gateway.DeleteNamespace(ctx, &varvepb.DeleteNamespaceRequest{Name: r.namespace, IfEmpty: true})
+	_, err := r.gateway.DeleteNamespace(r.ctx, &varvepb.DeleteNamespaceRequest{Name: r.namespace, IfEmpty: true})
 	if errs.Is(err, errs.Conflict) {
 		return refusal(http.StatusConflict, "BucketNotEmpty", "%s", errs.From(err, "").Message)
 	}

@@ -124,17 +124,26 @@ func (r *request) serve() (err error) {
 }
 
 func (r *request) authorize(op *operation) error {
+	ctx := r.ctx
+	allowed := func() error {
+		switch {
+		case op.on == service:
+			return r.caller.HasKey()
+		case op.right == access.Read:
+			return r.caller.MayRead(ctx, r.namespace, r.ref)
+		}
+		return r.caller.May(ctx, op.right, r.namespace)
+	}
+	r.ctx = access.While(ctx, allowed)
 	switch {
 	case op.on == service:
-		return r.caller.HasKey()
+		return allowed()
 	case !r.named() && op.on == bucket && r.Method == http.MethodPut:
 		return s3err.GetBucketErr(s3err.ErrInvalidBucketName, r.bucket)
 	case !r.named():
 		return r.errNoBucket()
-	case op.right == access.Read:
-		return r.caller.MayRead(r.ctx, r.namespace, r.ref)
 	}
-	if err := r.caller.May(r.ctx, op.right, r.namespace); err != nil {
+	if err := allowed(); err != nil || op.right == access.Read {
 		return err
 	}
 	if r.ref == "" || names.IsTransaction(r.ref) {

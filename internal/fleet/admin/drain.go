@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -48,7 +49,7 @@ func (f *Fleet) freshMember(ctx context.Context, name string) (*cluster.Map, *cl
 	}
 	m := f.maps.Map()
 	node, err := member(m, name)
-	return m, node, err
+	return m, node, cmp.Or(meta.Permitted(ctx), err)
 }
 
 // order sends the root a command that names the records which it was decided on. If these have changed, the request

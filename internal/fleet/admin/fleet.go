@@ -51,6 +51,9 @@ func (f *Fleet) refresh(ctx context.Context) (m *cluster.Map, leader uint32, err
 // ListNodes describes the members. While the root does not answer, what it says may be old.
 func (f *Fleet) ListNodes(ctx context.Context, _ *varvepb.ListNodesRequest) (*varvepb.ListNodesResponse, error) {
 	m, _, _ := f.refresh(ctx)
+	if err := meta.Permitted(ctx); err != nil {
+		return nil, err
+	}
 	return &varvepb.ListNodesResponse{Nodes: describe(m, m.Members())}, nil
 }
 

@@ -23,6 +23,9 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 		return nil, errs.New(errs.Invalid, "name the nodes that are to be stopped")
 	}
 	m, _, rootErr := f.refresh(ctx)
+	if err := meta.Permitted(ctx); err != nil {
+		return nil, err
+	}
 	stopping := map[uint32]bool{}
 	for _, name := range r.Names {
 		node, err := member(m, name)
