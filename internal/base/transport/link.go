@@ -56,6 +56,14 @@ type ending struct {
 	retryAt time.Time // zero unless the dial failed
 }
 
+// Linked reports whether a message on that lane would need no dial. A node may be unable to dial another that it still talks to.
+func (n *Net) Linked(to Peer, lane Lane) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	l := n.links[route{to, lane}]
+	return l != nil && l.up.Load() && l.ended.Load() == nil
+}
+
 // link returns the route's link, and starts one if there is none and no recent dial has failed.
 func (n *Net) link(r route) (*link, error) {
 	n.mu.RLock()

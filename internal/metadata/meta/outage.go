@@ -43,7 +43,7 @@ func (c *Client) IsLed(ctx context.Context, group uint64) bool {
 	look(func() bool { return c.findsLeader(ctx, group) })
 	for _, peer := range c.others() {
 		look(func() bool {
-			data, err := c.net.Call(ctx, peer, transport.Calls, kindLook, &metapb.Request{Group: group})
+			data, err := c.net.Call(ctx, peer, transport.Control, kindLook, &metapb.Request{Group: group})
 			reply := &metapb.Reply{}
 			return err == nil && reply.UnmarshalVT(data) == nil && !reply.Elsewhere
 		})
@@ -52,16 +52,20 @@ func (c *Client) IsLed(ctx context.Context, group uint64) bool {
 	return led.Load()
 }
 
+// others prefers the nodes that need not be dialled.
 func (c *Client) others() (peers []transport.Peer) {
+	var unlinked []transport.Peer
 	nodes := c.maps.Map().Nodes()
 	for _, i := range rand.Perm(len(nodes)) {
 		if node := nodes[i]; node.GetMeta() && !node.Down && node.Id != c.net.Self().Node && !c.net.Suspect(node.Id) {
-			if peers = append(peers, cluster.Peer(node)); len(peers) == secondOpinions {
+			if !c.net.Linked(cluster.Peer(node), transport.Control) {
+				unlinked = append(unlinked, cluster.Peer(node))
+			} else if peers = append(peers, cluster.Peer(node)); len(peers) == secondOpinions {
 				break
 			}
 		}
 	}
-	return peers
+	return append(peers, unlinked[:min(len(unlinked), secondOpinions-len(peers))]...)
 }
 
 // findsLeader asks each replica once for a fresh read. One that is too busy for that counts if another names it as leader.
@@ -73,7 +77,7 @@ func (c *Client) findsLeader(ctx context.Context, group uint64) bool {
 	for i, replica := range replicas {
 		calls.Go(func() {
 			s := c.search(kindQuery, &metapb.Request{Group: group, Body: encode(query)}, "", nil)
-			s.asked = consensus.ReplicaID(replica)
+			s.asked, s.lane = consensus.ReplicaID(replica), transport.Control
 			defer s.dropLate()
 			replies[i], _ = s.ask(ctx, lookTimeout) // A replica that fails has no reply.
 		})

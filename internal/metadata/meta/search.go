@@ -28,6 +28,7 @@ const (
 type search struct {
 	*Client
 	kind     transport.Kind
+	lane     transport.Lane
 	request  *metapb.Request
 	name     string
 	replicas []uint64
@@ -47,7 +48,7 @@ type search struct {
 }
 
 func (c *Client) search(kind transport.Kind, request *metapb.Request, name string, replicas []uint64) *search {
-	return &search{Client: c, kind: kind, request: request, name: name, replicas: replicas}
+	return &search{Client: c, lane: transport.Calls, kind: kind, request: request, name: name, replicas: replicas}
 }
 
 // lookAgain finds where the group is now, since the caller's record may be from before it moved. So may this node's

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -22,6 +23,7 @@ type Mesh struct {
 
 	mu      sync.Mutex    // also guards the nodes' fields
 	changed chan struct{} // closed and replaced whenever a node is healed
+	noDials atomic.Bool
 }
 
 type node struct {
@@ -150,7 +152,13 @@ func (m *Mesh) Restart(node, incarnation uint32) *transport.Net {
 	return restarted
 }
 
+// StopDials leaves every connection as it is, and lets no new one be made.
+func (m *Mesh) StopDials() { m.noDials.Store(true) }
+
 func (m *Mesh) dial(ctx context.Context, from, to *node) (net.Conn, error) {
+	if m.noDials.Load() {
+		return nil, net.ErrClosed
+	}
 	if !m.awaitPath(from, to, ctx.Done()) {
 		return nil, ctx.Err()
 	}
