@@ -117,7 +117,7 @@ func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []
 			// It is accepted only once its source has been seen, which its first pieces may not reach.
 			excuseAbsence(change)
 		}
-		jobs = append(jobs, &pb.Job{Change: change, Id: large[i].Id})
+		jobs = append(jobs, &pb.Job{Change: change, Id: large[i].Id, OnTrial: lease.Transaction.Branch && change.GetDelete() == nil})
 	}
 	return p, jobs, err
 }
@@ -146,15 +146,20 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	if err != nil {
 		return failed(err)
 	}
-	w := source.walk(sourcePath(change), commit.SeekFrom)
+	search := watch{began: s.index}
+	w := source.walk(sourcePath(change), string(search.resume([]byte(commit.SeekFrom))))
 	defer w.close()
 	for next, first := w.peek(), w.peek(); next != ""; next = w.peek() {
 		if p.full(next, first) {
-			return &pb.Result{SeekFrom: next, Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
+			return &pb.Result{SeekFrom: string(search.mark([]byte(next))), Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
 		}
 		if w.take(next) != nil {
 			return nil
 		}
+	}
+	// A file may have moved to where the search had already been.
+	if sourceRef(change) == "" && lease.Transaction.Written > search.began {
+		return failed(errs.New(errs.Unavailable, "%s was written to while %q was being searched; nothing was applied", lease.Transaction.Ref, sourcePath(change)))
 	}
 	return failed(errNoSuchPath(sourcePath(change)))
 }
@@ -259,9 +264,10 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 				addFile(t, 1, path, e.after)
 			}
 			if e.after != nil {
-				e.after.UnixMs = s.unixMs
+				e.after.UnixMs, t.Written = s.unixMs, s.index
 			}
-			rewrite(t, path, old, intent, e.conditional)
+			intent.Written = s.index
+			rewrite(t, path, old, intent, e)
 		case old.GetFile() != nil && e.after != nil:
 			return errWrittenTwice(path)
 		case old.GetFile() != nil:
@@ -301,7 +307,7 @@ func (s step) replaceIntent(lease *pb.Lease, path string, old, intent *pb.Intent
 	}
 }
 
-// fail dooms a transaction, part of whose change could not be carried out. A branch is worth more than that.
+// fail dooms a transaction, part of whose change could not be carried out. A branch is worth more than that, and tries its jobs first.
 func (s step) fail(lease *pb.Lease, err error) {
 	switch t := lease.Transaction; {
 	case err == nil || t.Failure != nil:
@@ -325,13 +331,18 @@ func (s step) workOnce() {
 	lease := s.leases.open[s.header.Working[0]]
 	t := lease.Transaction
 	s.leases.renew(lease, s.header.LoggedMs)
-	p := s.planFor(lease, 1)
-	err := p.add(&pb.Change{Change: t.Jobs[0].Change, Id: t.Jobs[0].Id}, t.Jobs[0].From)
-	if errors.Is(err, errPlanFull) {
-		if t.Jobs[0].From, err = p.rest, nil; len(p.edits) > 0 {
-			excuseAbsence(t.Jobs[0].Change)
+	p, job := s.planFor(lease, 1), t.Jobs[0]
+	trial := job.OnTrial
+	var err error
+	p.takesLost = job.Passed
+	switch err = p.add(&pb.Change{Change: job.Change, Id: job.Id}, job.From); {
+	case errors.Is(err, errPlanFull):
+		if job.From, err = p.rest, nil; len(p.edits) > 0 {
+			excuseAbsence(job.Change)
 		}
-	} else {
+	case trial && err == nil:
+		job.From, job.OnTrial, job.Passed = "", false, true
+	default:
 		t.Jobs = t.Jobs[1:]
 	}
 	if s.header.Working = s.header.Working[1:]; len(t.Jobs) > 0 {
@@ -340,7 +351,7 @@ func (s step) workOnce() {
 	if err == nil {
 		err = p.verdict()
 	}
-	if err == nil {
+	if err == nil && !trial {
 		err = s.intend(lease, p)
 	}
 	if most := uint64(maxGrowthPieces*s.pieceWork) + 2*s.header.Changes; err == nil && t.Kind == pb.Transaction_KIND_SPILL && t.Intents > most {
