@@ -55,16 +55,20 @@ func (c *Client) IsLed(ctx context.Context, group uint64) bool {
 	return led.Load()
 }
 
+// others prefers the nodes that need not be dialled.
 func (c *Client) others() (peers []transport.Peer) {
+	var unlinked []transport.Peer
 	nodes := c.maps.Map().Nodes()
 	for _, i := range rand.Perm(len(nodes)) {
 		if node := nodes[i]; node.GetMeta() && !node.Down && node.Id != c.net.Self().Node && !c.net.Suspect(node.Id) {
-			if peers = append(peers, cluster.Peer(node)); len(peers) == secondOpinions {
+			if !c.net.Linked(cluster.Peer(node), transport.Control) {
+				unlinked = append(unlinked, cluster.Peer(node))
+			} else if peers = append(peers, cluster.Peer(node)); len(peers) == secondOpinions {
 				break
 			}
 		}
 	}
-	return peers
+	return append(peers, unlinked[:min(len(unlinked), secondOpinions-len(peers))]...)
 }
 
 // findsLeader asks each replica once for a fresh read. One that is too busy for that counts if another names it as leader.

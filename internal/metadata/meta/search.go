@@ -29,6 +29,7 @@ type search struct {
 	*Client
 	lane     transport.Lane
 	kind     transport.Kind
+	lane     transport.Lane
 	request  *metapb.Request
 	name     string
 	replicas []uint64
