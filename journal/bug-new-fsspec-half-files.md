@@ -19,9 +19,12 @@ Two exceptions are never passed on to the library, and it finds them on the stac
 - A file that is never closed is held by the frames that failed, and is dropped as the handler ends. One that is dropped by that very instruction is discarded.
 - `simplecache::` uploads with an ordinary `put`. That is refused, and the cached half removed, if it is the cache that calls while an exception is ending a `with` block, unless the file's own block has ended well.
 
+Those two rules first dropped whole files as well. A compressed file that had been closed was lost when a later exception let go of the file beneath it, so the end that a compressor's `close` writes now marks it as whole.
+A table that pandas wrote through the cache from an `__exit__` was refused, since only fsspec's own blocks counted; now the nearest block counts, whoever's it is. And an unclosed file behind `bz2` or `xz` was still published.
+
 **What is left.** A file that is never closed, and outlives the handler, makes just the calls that it would have made without the exception, and is published. To discard every dropped file would lose
 `json.dump(x, fs.open(p, "w"))`, and also files that were closed properly behind `gzip.open` or `fsspec.open(…).open()`, which leave ours to the collector.
-`TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows it, as an expected failure. A cached file that is closed by hand in a handler or a `finally` is published, as it was asked to be.
+`TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows it, as an expected failure. A cached file that is closed by hand in a handler or a `finally` is published, as it was asked to be. One that is opened and closed by hand inside an `__exit__` cannot be told from one that the block had left open, and is refused.
 
 **Tests.** In `python/tests/test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on.
 

@@ -131,3 +131,38 @@ def test_a_coroutine_that_closes_its_file_at_the_end_is_told_that_nothing_was_sa
     writer.send(b"all")
     with pytest.raises(varve.Invalid, match="was not published"):
         writer.close()
+
+
+def test_a_cache_uploads_a_report_whose_own_block_is_another_librarys(client, ns):
+    class Reporting:
+        def __enter__(self):
+            pass
+
+        def __exit__(self, *_):
+            pandas.DataFrame([1]).to_csv(f"simplecache::varve://{ns}/report")
+
+    class Unprintable:
+        def __str__(self):
+            raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError), Reporting():
+        pandas.DataFrame([1, Unprintable()]).to_csv(f"simplecache::varve://{ns}/half")
+    assert [file.path for file in client.ls(ns)] == ["report"]
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_compressed_file_that_was_closed_outlasts_a_later_exception(client, ns, mode, compression):
+    def job(name):
+        opener = fsspec.open(f"varve://{ns}/{name}", mode, compression=compression)
+        file = opener.open()
+        file.write(b"1" if "b" in mode else "1")
+        if name == "closed":
+            file.close()
+        raise ZeroDivisionError
+
+    for name in ["closed", "open"]:
+        with suppress(ZeroDivisionError):
+            job(name)
+    gc.collect()
+    assert [file.path for file in client.ls(ns)] == ["closed"]

@@ -18,7 +18,7 @@ import fsspec.transaction
 
 from ._publish import commit_options
 from ._sources import SPOOL_BYTES
-from ._unwinding import check_noticeable, releases_exception
+from ._unwinding import check_noticeable, ends_compressor, releases_exception
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
@@ -80,6 +80,8 @@ class FileToWrite(io.BufferedIOBase):
         self._handled, self._fatal = sys.exc_info()[1], getattr(sys, "last_value", None)
         #: Whether it is worth publishing if it is only dropped: it was last used while all was well.
         self._sound = False
+        #: Whether a compressor has written its end, so that a later exception has not cut it short.
+        self._ended = False
         #: What its writer holds, if that is a wrapper with a buffer of its own.
         self.wrapper: Callable[[], Any] | None = None
         _open_files.add(self)
@@ -99,7 +101,7 @@ class FileToWrite(io.BufferedIOBase):
         except OSError:
             self.discard()  # A wrapper whose last flush fails closes it all the same.
             raise
-        self._sound = self._exception() is None
+        self._sound, self._ended = self._exception() is None, ends_compressor(sys._getframe().f_back)
         return count
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
@@ -127,7 +129,7 @@ class FileToWrite(io.BufferedIOBase):
             return
         if self._pid != os.getpid():  # A forked child must not publish its parent's half.
             self.discard()
-        elif dropped is self and not self._sound or self._exception() or releases_exception():
+        elif dropped is self and not self._sound or self._exception() or not self._ended and releases_exception():
             self._give_up()
 
     def _exception(self) -> BaseException | None:
