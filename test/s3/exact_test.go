@@ -69,8 +69,10 @@ func olderListingsAreOfOneVersion(u user, c *harness.Cluster) {
 			u.t.Errorf("%s has %q", line, keys)
 		}
 	}
-	if keys := u.ok("GET /older?marker=a", nil).text("Key"); keys != "c" {
-		u.t.Errorf("after a key alone come %q", keys)
+	for _, own := range []string{"a", "a//~1", "a//~1.txt"} {
+		if keys := u.ok("GET /older?marker="+own, nil).text("Key"); keys != "c" {
+			u.t.Errorf("after %q alone come %q", own, keys)
+		}
 	}
 }
 

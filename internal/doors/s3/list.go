@@ -121,14 +121,16 @@ func (r *request) next(l *listing) *string {
 
 // followMarker keeps the request to the marker's namespace. It also takes a key alone, after which a new listing begins.
 func (r *request) followMarker(marker string) *pb.Listing {
-	from, namespaceID := &pb.Listing{After: marker}, uint64(0)
 	if i := strings.LastIndex(marker, markerSeparator); i >= 0 {
-		if _, err := fmt.Sscanf(marker[i+len(markerSeparator):], "%d.%d", &from.At, &namespaceID); err == nil {
-			from.After = marker[:i]
+		version, id, _ := strings.Cut(marker[i+len(markerSeparator):], ".")
+		at, versionErr := strconv.ParseUint(version, 10, 64)
+		if namespaceID, err := strconv.ParseUint(id, 10, 64); cmp.Or(versionErr, err) == nil {
+			r.keepTo(namespaceID)
+			return &pb.Listing{At: at, After: marker[:i]}
 		}
 	}
-	r.keepTo(namespaceID)
-	return from
+	r.keepTo(0)
+	return &pb.Listing{After: marker}
 }
 
 // owner is the namespace, since objects belong to no key.
