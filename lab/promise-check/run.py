@@ -73,6 +73,7 @@ class Run:
             calls, made = client.until_answered("CreateSnapshot", name="cited", request_id=client.request_id())
             self.rec["pins"].append({**calls[-1], "t0": calls[0]["t0"], "ref": "cited", "version": int(made["version"]), "write": None, "dropped": NEVER})
         Client(self, "parts").insist("CreateNamespace", settings={"keep_versions": 10})
+        Client(self, "retried").insist("CreateNamespace", settings={"keep_versions": 2})
 
     def write_keepsakes(self, client):
         for i in range(self.KEEPSAKES):
@@ -107,6 +108,7 @@ class Run:
         jobs += [(Job(self, ns, timeout=2).writer, .2) for ns in BUSY]  # impatient ones, which get past a gateway that is stuck
         jobs += [(Job(self, "grown").writer, .3), (Job(self, "grown").reader, .2), (Tuner(self, "grown").turn, .5), (Locksmith(self).turn, 2)]
         jobs += [(S3Job(self, "keep").writer, .1), (S3Job(self, "parts").multipart, 5), (S3Job(self, "short").pinner, .2)]
+        jobs += [(S3Job(self, "retried").repeater, .3), (S3Job(self, "retried").completer, .2), (S3Job(self, "retried").completer, .2)]
         jobs += [(S3Job(self, ns).reader, .15) for ns in BUSY]
         jobs += [(door(self, ns).turn, pause) for door, pause in [(CommandJob, 2), (PythonJob, .7)] for ns in BUSY[:2]]
         return jobs + [(phoenix.live, .5), (phoenix.watch, .01), (phoenix.watch, .01), (self.scrape, 1), (self.tick, .01)]

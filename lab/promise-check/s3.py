@@ -8,9 +8,10 @@ import urllib.parse
 from functools import partial
 from xml.etree import ElementTree
 
-from cluster import together
+from cluster import together, tries
 from load import Job
 from model import MIB, content, digest
+from wire import DOUBT, NO_ANSWER
 
 quote = partial(urllib.parse.quote, safe="")
 
@@ -138,4 +139,55 @@ class S3Job(Job):
             self.run.observe("P71", "an object is its parts as they were last sent", reply[1] == parts[1] + parts[2], [True], path)
             if log := self.rpc("Log", path=path)[1]:
                 self.run.observe("P71", "to complete an upload is one commit", len(log["entries"]), [1], [path, calls])
+        self.s3("DELETE", "", path)
+
+    def as_sdk(self, verb, path, query=None, body=b"", named=True, between=None):
+        """Repeats a request until it is answered, and gives its first attempt little time. Returns every code, and the last reply."""
+        headers, codes = {"amz-sdk-invocation-id": f"{self.rng.getrandbits(128):x}"} if named else {}, []
+        for _ in tries(60):
+            call, reply = self.s3(verb, "", path, query, body, headers, timeout=10 if codes else self.rng.choice([.03, .1, 10]))
+            codes.append(call["code"])
+            if between and len(codes) == 1:
+                between()  # It is then repeated even if it was answered, as if that reply had been lost.
+            elif call["code"] not in NO_ANSWER:
+                break
+        return codes, reply
+
+    def bytes_of(self, path):
+        codes, reply = self.as_sdk("GET", path)
+        return reply[1] if reply else codes[-1]
+
+    def overtaken(self, promise, verb, path, query, body, made, named=True):
+        """Once a write is seen to have been applied, another comes over it, which no repeat of the first may undo."""
+        later, other, seen = content(f"{self.rng.random()}:100"), self.fork(), []
+
+        def overtake():
+            seen.append(other.bytes_of(path) == made and other.as_sdk("PUT", path, body=later)[0][-1])
+        codes, _ = self.as_sdk(verb, path, query, body, named, overtake)
+        if not {got := self.bytes_of(path), codes[-1], seen[0]} & NO_ANSWER:
+            right = got == (later if seen[0] else made if codes[-1] == "ok" else "not_found")
+            self.run.observe(promise, "a repeated S3 write is applied once, and undoes no other", right, [True], [path, codes, seen, str(got[:40])])
+        return codes
+
+    def repeater(self):
+        path, data = f"r{next(self.run.serial)}", content(f"{self.rng.random()}:{self.rng.choice([3000, 300000])}")
+        self.overtaken("P67", "PUT", path, None, data, data)
+        if self.bytes_of(path) not in NO_ANSWER | {"not_found"}:
+            self.overtaken("P67", "DELETE", path, None, b"", "not_found")
+        self.s3("DELETE", "", path)
+
+    def completer(self):
+        """Completes an upload until it is answered, with no ID of an SDK's, while another may abort it."""
+        path, data = f"c{next(self.run.serial)}", content(f"{self.rng.random()}:{self.rng.choice([3000, 300000])}")
+        if not (reply := self.s3("POST", "", path, {"uploads": ""})[1]):
+            return
+        upload = {"uploadId": ElementTree.fromstring(reply[1]).findtext("{*}UploadId")}
+        if not (reply := self.as_sdk("PUT", path, upload | {"partNumber": 1}, data)[1]):
+            return
+        body = f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{reply[0]['ETag']}</ETag></Part></CompleteMultipartUpload>".encode()
+        abort = (lambda: self.fork().as_sdk("DELETE", path, upload)[0]) if self.rng.random() < .5 else list
+        completions, aborts = together(lambda: self.overtaken("P71", "POST", path, upload, body, data, named=False), abort)
+        if completions[-1] not in NO_ANSWER:
+            allowed = ["not_found"] if "ok" in aborts else ["ok", "not_found"] if DOUBT & set(aborts) and "ok" not in completions else ["ok"]
+            self.run.observe("P71", "an upload is completed or aborted, and a repeat says which", completions[-1], allowed, [path, completions, aborts])
         self.s3("DELETE", "", path)
