@@ -8,7 +8,6 @@
 
 **Test.** `TestRequestsThatRaceOrAreRepeatedUndoNothing/locks`.
 
-**Cost.** Each such PUT leaves a key, until `--keep-keys-for` drops it. A retry that loses sends its body before it is told.
+**Cost.** A retry that loses sends its body before it is told.
 
-**What is left** (`s3-repeated-put`, shown by `plain` in that test). The retry of a plain PUT makes a second version, as it does on S3. The same key would cure that, but every PUT would then leave a row that
-retention does not remove; it needs keys with a life of their own. A write to a transaction or a branch takes no key. A client that sends no ID cannot be helped.
+The key has since given way to a row that lasts an hour or two, and serves every write: see [the repeated PUT](bug-new-s3-repeated-put.md).

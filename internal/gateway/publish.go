@@ -57,6 +57,8 @@ type Destination struct {
 	Protection string
 	// Hold drops the changes, and has the transaction keep their blocks for a later publish to name.
 	Hold bool
+	// Call, if set, is the same in every attempt at one write, which is then applied once.
+	Call []byte
 }
 
 // Publish is one commit in the making: its changes are added, its bytes go to the stores as they
@@ -210,6 +212,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
+	piece.Call = p.to.Call
 	if p.upload != nil {
 		p.upload.dropIntake()
 	}

@@ -653,7 +653,10 @@ type Commit struct {
 	// The stores have not confirmed some block that the commit reuses. This is its answer, unless it has one for another reason.
 	Unconfirmed *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The `seek_from` of the last attempt's result.
-	SeekFrom      string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
+	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
+	// For a client that has no request IDs, but names each call and keeps the name through its retries. The same changes
+	// under the same name are applied once.
+	Call          []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +738,13 @@ func (x *Commit) GetSeekFrom() string {
 		return x.SeekFrom
 	}
 	return ""
+}
+
+func (x *Commit) GetCall() []byte {
+	if x != nil {
+		return x.Call
+	}
+	return nil
 }
 
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
@@ -4811,7 +4821,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xaf\x02\n" +
+	"\x02op\"\xc4\x02\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -4821,7 +4831,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aoptions\x18\a \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12 \n" +
 	"\vtransaction\x18\b \x01(\tR\vtransaction\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1b\n" +
-	"\tseek_from\x18Z \x01(\tR\bseekFromJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x13\n" +
+	"\x04call\x18\x9b\x01 \x01(\fR\x04callJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +

@@ -1724,7 +1724,9 @@ type Transaction struct {
 	Contested   []string `protobuf:"bytes,34,rep,name=contested,proto3" json:"contested,omitempty"`
 	ContestedAt uint64   `protobuf:"varint,35,opt,name=contested_at,json=contestedAt,proto3" json:"contested_at,omitempty"`
 	// The upload that a spill's commit completes.
-	Completes     *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
+	Completes *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
+	// The call that a spill's commit serves.
+	Call          []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,6 +1897,13 @@ func (x *Transaction) GetContestedAt() uint64 {
 func (x *Transaction) GetCompletes() *Object {
 	if x != nil {
 		return x.Completes
+	}
+	return nil
+}
+
+func (x *Transaction) GetCall() []byte {
+	if x != nil {
+		return x.Call
 	}
 	return nil
 }
@@ -2598,7 +2607,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xfc\x05\n" +
+	" \x01(\x04R\x0eforTransaction\"\x91\x06\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2621,7 +2630,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"onConflict\x12\x1c\n" +
 	"\tcontested\x18\" \x03(\tR\tcontested\x12!\n" +
 	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x125\n" +
-	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\"9\n" +
+	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\x12\x13\n" +
+	"\x04call\x18\x9b\x01 \x01(\fR\x04call\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -31,7 +31,7 @@ func TestRequestsThatRaceOrAreRepeatedUndoNothing(t *testing.T) {
 	inBuckets(t, map[string]func(user, *harness.Cluster){
 		"twice": anUploadIsCompletedOnce, "either": anUploadIsCompletedOrAborted, "repeated": aRepeatedCompletionGetsItsOwnAnswer,
 		"touched": aCopyOntoItselfUndoesNoWrite, "locks": aConditionalPutIsNotRefusedBecauseOfItself, "no-bucket": anUploadIsNoBucket,
-		"plain": aPlainPutThatIsRepeatedIsAppliedAgain,
+		"plain": aRepeatedWriteUndoesNoOther, "shared": requestsThatShareAnIDAreNotTakenForEachOther, "moved-on": aRetryThatFindsOtherObjectsIsNotRecognised,
 	})
 }
 
@@ -141,13 +141,67 @@ func aConditionalPutIsNotRefusedBecauseOfItself(u user, c *harness.Cluster) {
 	}
 }
 
-func aPlainPutThatIsRepeatedIsAppliedAgain(u user, c *harness.Cluster) {
-	first, again := u.ok("PUT /plain/a", nil, asAttempt("id", 1)...), u.ok("PUT /plain/a", nil, asAttempt("id", 2)...)
-	knownbug.Expect(u.t, "s3-repeated-put", first.version() != again.version(), "the retry of a PUT with no condition makes a second version")
+func aRepeatedWriteUndoesNoOther(u user, c *harness.Cluster) {
 	_, inTransaction := begin(u, c, "plain", 0)
-	u.ok("PUT "+inTransaction+"/b", nil, asAttempt("id", 1, "If-None-Match", "*")...)
-	again = u.do("PUT "+inTransaction+"/b", nil, asAttempt("id", 2, "If-None-Match", "*")...)
-	knownbug.Expect(u.t, "s3-repeated-put", again.status == http.StatusPreconditionFailed, "in a transaction, the retry of a conditional PUT is refused because of itself")
+	u.ok("PUT /plain/source", []byte("copied"))
+	for _, path := range []string{"/plain/a", inTransaction + "/b"} {
+		u.ok("PUT "+path, nil)
+		for id, write := range map[string]func(user, []string) answer{
+			"small": func(u user, h []string) answer { return u.ok("PUT "+path, []byte("mine"), h...) },
+			"large": func(u user, h []string) answer { return u.ok("PUT "+path, randomBytes(1, 5*mib), h...) },
+			"copy": func(u user, h []string) answer {
+				return u.ok("PUT "+path, nil, append(h, "X-Amz-Copy-Source", "/plain/source")...)
+			},
+			"delete": func(u user, h []string) answer { return u.ok("DELETE "+path, nil, h...) },
+		} {
+			first := write(u, asAttempt(id, 1))
+			u.ok("PUT "+path, []byte("another's"))
+			// A proxy repeats a request as it is, and the first attempt may be the last to arrive.
+			for attempt := range 2 {
+				again := write(user{u.t, c.Endpoints()[attempt], u.accessKey, u.secretKey}, asAttempt(id, attempt+1))
+				if got := u.do("GET "+path, nil); again.version() != first.version() || string(got.body) != "another's" {
+					u.t.Errorf("%s, %s: it made %q and then %q, and left %.20q", path, id, first.version(), again.version(), got.body)
+				}
+			}
+		}
+		for _, attempt := range []int{1, 2} {
+			u.ok("PUT "+path+"-lock", nil, asAttempt("lock", attempt, "If-None-Match", "*")...)
+		}
+		for _, attempt := range []int{1, 2} {
+			u.ok("PUT "+path+"-lock", []byte("held"), asAttempt("swap", attempt, "If-Match", "d41d8cd98f00b204e9800998ecf8427e")...)
+		}
+		u.want("PreconditionFailed", "PUT "+path+"-lock", []byte("held"), asAttempt("late", 2, "If-Match", "d41d8cd98f00b204e9800998ecf8427e")...)
+	}
+}
+
+func requestsThatShareAnIDAreNotTakenForEachOther(u user, c *harness.Cluster) {
+	_, inTransaction := begin(u, c, "shared", 0)
+	for _, path := range []string{"/shared/a", "/shared/b", inTransaction + "/a"} {
+		for _, data := range []string{"one", "two"} {
+			for _, language := range []string{"en", "fr"} {
+				u.ok("PUT "+path, []byte(data), asAttempt("id", 1, "Content-Language", language)...)
+				if got := u.ok("GET "+path, nil); string(got.body) != data || got.header.Get("Content-Language") != language {
+					u.t.Errorf("%s has %v after a PUT of %q in %s", path, got, data, language)
+				}
+			}
+		}
+		u.want("PreconditionFailed", "PUT "+path, []byte("two"), asAttempt("id", 1, "Content-Language", "fr", "If-None-Match", "*")...)
+	}
+}
+
+// These work their changes out from what is there, so that a retry's are not the first attempt's.
+func aRetryThatFindsOtherObjectsIsNotRecognised(u user, _ *harness.Cluster) {
+	var versions []string
+	for attempt := range 2 {
+		u.ok("PUT /moved-on/source", fmt.Append(nil, attempt))
+		versions = append(versions, u.ok("PUT /moved-on/a", nil, asAttempt("copy", attempt+1, "X-Amz-Copy-Source", "/moved-on/source")...).version())
+	}
+	knownbug.Expect(u.t, "s3-repeated-put", versions[0] != versions[1], "the retry of a copy whose source has changed makes a second version")
+	etag := u.ok("HEAD /moved-on/a", nil).header.Get("Etag")
+	u.ok("DELETE /moved-on/a", nil, asAttempt("delete", 1, "If-Match", etag)...)
+	u.ok("PUT /moved-on/a", []byte("another's"))
+	again := u.do("DELETE /moved-on/a", nil, asAttempt("delete", 2, "If-Match", etag)...)
+	knownbug.Expect(u.t, "s3-repeated-put", again.status == http.StatusPreconditionFailed, "the retry of a conditional delete is refused once the key has been written again")
 }
 
 func anUploadIsNoBucket(u user, _ *harness.Cluster) {

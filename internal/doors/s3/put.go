@@ -20,6 +20,7 @@ import (
 
 const (
 	headerCopySource = "X-Amz-Copy-Source"
+	headerInvocation = "Amz-Sdk-Invocation-Id"
 	storageClass     = "STANDARD"
 )
 
@@ -30,7 +31,7 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 	if b != nil {
 		size = b.size
 	}
-	p, err := r.gateway.Begin(r.ctx, gateway.Destination{Namespace: r.namespace, Transaction: transaction}, size)
+	p, err := r.gateway.Begin(r.ctx, gateway.Destination{Namespace: r.namespace, Transaction: transaction, Call: r.call(changes[0])}, size)
 	if err != nil {
 		return 0, err
 	}
@@ -52,7 +53,7 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 	if err := r.caller.May(r.ctx, access.Write, r.namespace); err != nil {
 		return 0, err
 	}
-	outcome, err := p.Commit(&varvepb.CommitOptions{IdempotencyKey: r.retryKey()})
+	outcome, err := p.Commit(nil)
 	return outcome.GetVersion(), err
 }
 
@@ -104,7 +105,7 @@ func (r *request) writeObject(change *pb.Change, b *body) error {
 		if !r.mayHaveSucceeded(err) {
 			return err
 		}
-		change.Change.IfVersion = new(uint64(math.MaxUint64)) // No path is at that version, so only its key can answer it.
+		change.Change.IfVersion = new(uint64(math.MaxUint64)) // No path is at that version, so only an earlier attempt can answer it.
 	}
 	version, err := r.publish(r.ref, b, change)
 	if !lostRace(err) {
@@ -124,21 +125,23 @@ func (r *request) writeObject(change *pb.Change, b *body) error {
 	return errRace()
 }
 
-// retryKey is an idempotency key for a conditional PUT, made of the ID that AWS's SDKs keep through their retries. Without it a
-// write whose reply was lost would be refused because of itself. Others have none, since keys are kept for ever.
-func (r *request) retryKey() string {
-	id := r.Header.Get("Amz-Sdk-Invocation-Id")
-	if id == "" || r.ref != "" || r.Method != http.MethodPut || r.Header["If-Match"] == nil && r.Header["If-None-Match"] == nil {
-		return ""
+// call is made of the ID that AWS's SDKs keep through their retries. Without it a write whose reply was lost would be applied
+// again, over whatever came between, or be refused because of itself. The log adds the paths and the contents.
+func (r *request) call(first *pb.Change) []byte {
+	id := r.Header.Get(headerInvocation)
+	if id == "" {
+		return nil
 	}
-	return fmt.Sprintf("s3-%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q", r.caller.Name(), id, r.key)))
+	call := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q %q %q", r.caller.Name(), id, r.ref, r.uploadID(),
+		r.Header["If-Match"], r.Header["If-None-Match"], first.GetObject().GetHeaders()))
+	return call[:]
 }
 
 // mayHaveSucceeded reports whether it could be an earlier attempt's own write that makes the request's condition fail.
 func (r *request) mayHaveSucceeded(failure error) bool {
 	attempt, _, _ := strings.Cut(r.Header.Get("Amz-Sdk-Request"), ";")
 	failed := noSuchKey(failure) || translate(failure).StatusCode() == http.StatusPreconditionFailed
-	return failed && r.retryKey() != "" && attempt != "attempt=1"
+	return failed && r.Header.Get(headerInvocation) != "" && attempt != "attempt=1"
 }
 
 func lostRace(err error) bool {

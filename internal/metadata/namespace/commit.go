@@ -19,10 +19,10 @@ func (s step) commit(commit *pb.Commit) *pb.Result {
 		return s.stage(commit)
 	}
 	var fingerprint []byte
-	if commit.Options.GetIdempotencyKey() != "" {
+	if commit.Options.GetIdempotencyKey() != "" || len(commit.Call) > 0 {
 		fingerprint = addChanges(nil, commit.Changes)
 	}
-	if decided := s.prejudge(commit.Options, fingerprint); decided != nil {
+	if decided := cmp.Or(s.replayCall(commit.Call, fingerprint), s.prejudge(commit.Options, fingerprint)); decided != nil {
 		return decided
 	}
 	completed := completedBy(commit.Changes)
@@ -58,6 +58,7 @@ func (s step) commit(commit *pb.Commit) *pb.Result {
 		s.change(path, e.before, e.after, layer{birth: s.header.Head, unixMs: s.unixMs})
 	}
 	s.complete(completed, s.header.Head)
+	s.recordCall(commit.Call, fingerprint, s.header.Head)
 	return succeeded(s.header.Head)
 }
 

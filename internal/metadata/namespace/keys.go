@@ -53,6 +53,7 @@ const (
 	tableSlowOutcomes = 'u' // birth, nonce → Result, of a large commit that outlasted half an outcome's life
 	tableKeys         = 'k' // idempotency key → Key
 	tableKeyAges      = 'e' // logged time, idempotency key → Mark
+	tableCalls        = 'z' // span of logged time, digest of a call and its changes → Key
 )
 
 // Parts keeps the tables that commits look rows up in apart from those that are written in order and deleted by range.

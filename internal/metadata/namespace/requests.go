@@ -32,7 +32,9 @@ func (s step) passTime(entry *pb.Entry) {
 		h.Clock, h.OtherClockIndex = entry.Clock, h.Applied
 	}
 	if entry.SeenIndex >= h.OtherClockIndex {
+		beforeMs := h.LoggedMs
 		h.LoggedMs = max(h.LoggedMs, entry.LoggedMs)
+		s.forgetCalls(beforeMs)
 	}
 	s.outcomes.passTime(h.LoggedMs)
 	if h.LoggedMs >= h.FloorMs+outcomeLifeMs+floorStepMs {

@@ -22,6 +22,10 @@ const (
 
 // stage writes to a transaction: its packs enter the state, and its changes become intents, or else jobs.
 func (s step) stage(commit *pb.Commit) *pb.Result {
+	var fingerprint []byte
+	if len(commit.Call) > 0 {
+		fingerprint = addChanges(nil, commit.Changes)
+	}
 	lease, err := s.use(commit.Transaction)
 	if err != nil {
 		return failed(err)
@@ -41,9 +45,13 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 		t.Failure = nil
 		return told
 	}
-	completed := completedBy(commit.Changes)
+	completed, call := completedBy(commit.Changes), commit.Call
 	if t.Kind == pb.Transaction_KIND_SPILL {
 		t.Completes, completed = cmp.Or(completed, t.Completes), nil // It is the spill's commit that applies the put.
+		t.Call, call = call, nil
+	}
+	if replayed := s.replayCall(call, fingerprint); replayed != nil {
+		return replayed
 	}
 	if err := s.checkCompletion(completed); err != nil {
 		return failed(err)
@@ -71,6 +79,7 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 			s.claim(lease, change)
 		}
 		s.complete(completed, 0)
+		s.recordCall(call, fingerprint, 0)
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
 		addRemovals(t, commit.Changes)

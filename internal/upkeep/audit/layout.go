@@ -39,6 +39,7 @@ const (
 	tableReplacements = 'w' // a replacement's lease, writer, number
 	tableKept         = 'x' // version of death, path
 	tableTraces       = 'y' // version of creation, path
+	tableCalls        = 'z' // span of logged time, digest
 
 	// afterNumber is where a key goes on after its table and its first number.
 	afterNumber  = 1 + 8
@@ -72,7 +73,7 @@ func keyBytes(table byte) (least, most int) {
 		return afterNumber, afterNumber
 	case tableFiles, tableKeys, tableSnapshots, tableFates, tableLayouts:
 		return 2, math.MaxInt
-	case tableIntents, tableClaims, tableChanges, tableOutcomes, tableSlow, tableKeyAges:
+	case tableIntents, tableClaims, tableChanges, tableOutcomes, tableSlow, tableKeyAges, tableCalls:
 		return afterNumber, math.MaxInt
 	case tableVersions, tableTraces, tableKept:
 		return afterNumber + 1, math.MaxInt

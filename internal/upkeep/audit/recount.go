@@ -133,7 +133,7 @@ func (p *pass) row(key []byte, cursor *tables.Cursor) {
 		}
 	case tableSlow:
 		decode[pb.Result](cursor)
-	case tableKeys:
+	case tableKeys, tableCalls:
 		decode[pb.Key](cursor)
 	case tableStores:
 		// This table comes before that of the packs.

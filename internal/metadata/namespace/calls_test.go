@@ -1,0 +1,42 @@
+package namespace
+
+import (
+	"testing"
+
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+func (b *rig) call(name, into string, change *pb.Change) *pb.Result {
+	command := b.request(three(), change)
+	command.GetCommit().Call, command.GetCommit().Transaction = []byte(name), into
+	return b.apply(command)
+}
+
+func TestACallIsRememberedForASpanAndThenLeavesNoRow(t *testing.T) {
+	b := newRig(t)
+	b.nowMs += callSpanMs - b.nowMs%callSpanMs - 1000
+	b.wantVersion(b.call("mine", "", put("a", "one")), 1)
+	b.nowMs += callSpanMs
+	b.wantVersion(b.commit(put("a", "two")), 2)
+	b.restart()
+	b.wantVersion(b.call("mine", "", put("a", "one")), 1)
+	b.nowMs += 2000
+	b.wantVersion(b.commit(put("a", "three")), 3)
+	view := b.db.View(b.group)
+	defer view.Close()
+	rows := view.ScanPrefix(tableKey(tableCalls))
+	defer rows.Close()
+	if rows.Valid() {
+		t.Errorf("%q is still there", rows.Key())
+	}
+}
+
+func TestACallIsAppliedOnceThoughItSpills(t *testing.T) {
+	b := newRig(t)
+	for range 2 {
+		spill := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_SPILL})
+		b.wantVersion(b.call("mine", spill, put("a", "one")), 0)
+		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: spill}}}), 1)
+	}
+	b.wantVersion(b.call("mine", "", put("a", "one")), 1)
+}
