@@ -1790,7 +1790,9 @@ type Transaction struct {
 	// The last entry that wrote a file in a long transaction.
 	Written uint64 `protobuf:"varint,120,opt,name=written,proto3" json:"written,omitempty"`
 	// The upload that a spill's commit completes.
-	Completes     *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
+	Completes *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
+	// The call that a spill's commit serves.
+	Call          []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1968,6 +1970,13 @@ func (x *Transaction) GetWritten() uint64 {
 func (x *Transaction) GetCompletes() *Object {
 	if x != nil {
 		return x.Completes
+	}
+	return nil
+}
+
+func (x *Transaction) GetCall() []byte {
+	if x != nil {
+		return x.Call
 	}
 	return nil
 }
@@ -2711,7 +2720,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\x96\x06\n" +
+	" \x01(\x04R\x0eforTransaction\"\xab\x06\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2735,7 +2744,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\tcontested\x18\" \x03(\tR\tcontested\x12!\n" +
 	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x12\x18\n" +
 	"\awritten\x18x \x01(\x04R\awritten\x125\n" +
-	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\"9\n" +
+	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\x12\x13\n" +
+	"\x04call\x18\x9b\x01 \x01(\fR\x04call\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
