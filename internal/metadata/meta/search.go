@@ -27,7 +27,6 @@ const (
 // search takes one request round a group's replicas until one answers it.
 type search struct {
 	*Client
-	lane     transport.Lane
 	kind     transport.Kind
 	lane     transport.Lane
 	request  *metapb.Request
