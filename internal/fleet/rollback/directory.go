@@ -32,7 +32,7 @@ func (w *Witness) Left(group uint64, id consensus.ReplicaID) bool {
 }
 
 // LostDisk is that of consensus.Directory. The map shows it once the root has admitted the node's next disk. The root
-// cannot admit one while it waits itself, so for its own voters it is enough that another disk has the address.
+// cannot admit one while it waits itself, so for its own voters it is enough that a disk at the address asks to join.
 func (w *Witness) LostDisk(group uint64, id consensus.ReplicaID) bool {
 	m := w.Maps.Map()
 	w.mu.Lock()
@@ -88,6 +88,7 @@ func (w *Witness) reachRoot(ctx context.Context) {
 }
 
 // findVacated looks for disks that ask to join, be they empty or rolled back, where the root's replica here waits for a voter.
+// The ID of such a disk says nothing: an image from before the voter joined has the voter's own, and none of its replicas.
 func (w *Witness) findVacated(ctx context.Context) {
 	greeter := membership.NewGreeter(w.Dial)
 	for pause(ctx, 2*lookEvery) {
@@ -99,7 +100,7 @@ func (w *Witness) findVacated(ctx context.Context) {
 		vacated := map[transport.Peer]bool{}
 		for i, standing := range greeter.GreetAll(ctx, addresses, &membershippb.Greeting{}) {
 			node := m.Current(awaited[i])
-			if node != nil && standing != nil && standing.ClusterId == "" && standing.Name == node.Name && standing.DiskId != node.DiskId {
+			if node != nil && standing != nil && standing.ClusterId == "" && standing.Name == node.Name {
 				vacated[awaited[i]] = true
 			}
 		}

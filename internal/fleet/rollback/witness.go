@@ -85,7 +85,7 @@ type Witness struct {
 	accuser uint32
 	// freshEpoch is set once this run has reached the root. No replica that was listed later can have been forgotten.
 	freshEpoch uint64
-	// vacated are voters of the root at whose addresses other disks ask for their names.
+	// vacated are voters of the root at whose addresses disks that are no members ask for their names.
 	vacated map[transport.Peer]bool
 	// doneWithout are those that the root's replica here has passed over on an operator's word, until they are removed.
 	doneWithout []transport.Peer
