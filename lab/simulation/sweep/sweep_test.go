@@ -140,3 +140,15 @@ func TestProcessesStandStillAndHangsCrashesAndStraysAreFailures(t *testing.T) {
 		}
 	}
 }
+
+func TestASeedSeesTheSameNumberOfCoresOnEveryMachine(t *testing.T) {
+	const text = `package main
+
+import ("fmt"; "runtime")
+
+func main() { fmt.Printf("{\"Trace\": \"%d\"}", runtime.NumCPU()) }
+`
+	if got := run(t, build(t, "../varve-simulate/seed.go", text), 1, 0)[1]; got.Trace != "32" {
+		t.Errorf("the seed saw %q cores, and ended with %q", got.Trace, got.Failure)
+	}
+}

@@ -32,6 +32,9 @@ func edits() []edit {
 		{"runtime/proc.go", "\tlockOSThread()\n\n\tif mp != &m0", "\tif mp != &m0"},
 		{"runtime/proc.go", "\tneedUnlock = false\n\tunlockOSThread()\n", "\tneedUnlock = false\n"},
 
+		// Snapshots are paced by the number of cores, and a seed must replay on another machine.
+		{"runtime/debug.go", "\treturn int(numCPUStartup)\n", "\treturn 32\n"},
+
 		// A goroutine belongs to the process that started it, or that set the timer which did.
 		{"runtime/runtime2.go", "\tvalgrindStackID uintptr\n", "§\tsimProcess uint16\n\tsimLast bool\n"},
 		{"runtime/proc.go", "\tif isSystemGoroutine(newg, false) {\n", "\tnewg.simProcess = callergp.simProcess\n§\t\tnewg.simProcess = 0\n"},
