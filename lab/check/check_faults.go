@@ -60,13 +60,14 @@ func (c *checker) outages() (outages []Fault) {
 }
 
 // seatsAround returns the replicas, if they were the same at the last look before a time, at the first after it, and between.
-func (h *History) seatsAround(from, until time.Duration) (replicas []string) {
-	first, _ := slices.BinarySearchFunc(h.Seats, from, func(s Seat, t time.Duration) int { return cmp.Compare(s.End, t) })
+func (c *checker) seatsAround(from, until time.Duration) (replicas []string) {
+	seats := c.looks()
+	first, _ := slices.BinarySearchFunc(seats, from, func(s Seat, t time.Duration) int { return cmp.Compare(s.End, t) })
 	if first == 0 {
 		return nil
 	}
-	replicas = h.Seats[first-1].Replicas
-	for _, seat := range h.Seats[first:] {
+	replicas = seats[first-1].Replicas
+	for _, seat := range seats[first:] {
 		if !slices.Equal(seat.Replicas, replicas) {
 			return nil
 		}
@@ -75,6 +76,19 @@ func (h *History) seatsAround(from, until time.Duration) (replicas []string) {
 		}
 	}
 	return nil
+}
+
+// looks returns the seats, and what the surveys that found the cluster whole saw of the group. A seat is looked for only
+// now and then, so two in a row may each show a group that lacks a voter, while it was whole between them.
+func (c *checker) looks() []Seat {
+	seats := slices.Clone(c.Seats)
+	for _, wait := range c.record.Waits {
+		if s := wait.Last; wait.Lack == "" && s != nil && s.Groups[c.Name] != nil {
+			seats = append(seats, Seat{Start: s.Start, End: s.End, Replicas: slices.Sorted(slices.Values(s.Groups[c.Name]))})
+		}
+	}
+	slices.SortStableFunc(seats, func(a, b Seat) int { return cmp.Compare(a.End, b.End) })
+	return seats
 }
 
 // countRefusals shows that outages were met by calls.

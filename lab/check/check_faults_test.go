@@ -43,6 +43,15 @@ func (s *story) scribble() (put, stat *Call) {
 
 func (s *story) crowd() { s.record.Zones = map[string]string{"n1": "x", "n2": "x", "n3": "x"} }
 
+// wholeBetween has both looks at the group miss a voter, and surveys just before and after the call find it whole.
+func (s *story) wholeBetween(call *Call) {
+	s.Seats[0].Replicas, s.Seats[1].Replicas = s.Replicas[:2], s.Replicas[:2]
+	for _, at := range []time.Duration{call.End + 2, call.Start - 4} {
+		survey := &Survey{Start: at, End: at + 1, Groups: map[string][]string{s.Name: s.Replicas}}
+		s.record.Waits = slices.Insert(s.record.Waits, 0, Wait{Start: at, End: at + 1, Last: survey})
+	}
+}
+
 func TestWhatAnyFaultMayCauseIsNoBreachOfAnUntoldRun(t *testing.T) {
 	for name, doctor := range map[string]func(*story){
 		"nothing":                            func(*story) {},
@@ -55,6 +64,10 @@ func TestWhatAnyFaultMayCauseIsNoBreachOfAnUntoldRun(t *testing.T) {
 		"an answer from a group that moved": func(s *story) {
 			s.killAround(s.fresh, s.fresh, "n1", "n2")
 			s.Seats[1].Replicas = []string{"n3", "n4", "n5"}
+		},
+		"an answer from a group that was whole between two looks": func(s *story) {
+			s.killAround(s.fresh, s.fresh, "n1")
+			s.wholeBetween(s.fresh)
 		},
 		"no commit while two nodes are dead":  func(s *story) { s.goOn(); s.killAround(s.outage, &Call{End: time.Hour}, "n4", "n5") },
 		"no commit while unnoted faults last": func(s *story) { s.goOn(); s.record.AllNoted = false },
@@ -78,17 +91,23 @@ func (s *story) goOn() { s.record.AllNoted, s.record.LoadEnded = true, 10*time.M
 func TestEveryDoctoredRecordOfAnUntoldRunIsCaught(t *testing.T) {
 	for name, c := range map[string]doctored{
 		"two faults together take the majority": {needsMajority, func(s *story) { s.killAround(s.fresh, s.fresh, "n1", "n2") }},
-		"a dead node is given a shard":          {protected, func(s *story) { put, stat := s.scribble(); s.killAround(put, stat, "n1") }},
-		"a stripe is narrower than was asked":   {protected, func(s *story) { s.Stripe, s.probe.Blocks[0].Protection = client.Stripe{Data: 2, Parity: 2}, "2+1" }},
-		"a pack lacks a shard":                  {protected, func(s *story) { s.Stripe, s.probe.Blocks[0].Protection = client.Stripe{Data: 2, Parity: 2}, "2+2" }},
-		"a pack stays crowded":                  {protected, func(s *story) { s.crowd(); s.probe.Final = true }},
-		"an outcome is forgotten early":         {appliedOnce, func(s *story) { s.forget(time.Minute) }},
-		"the cluster is never whole":            {heals, func(s *story) { s.record.Waits[0].Lack = "a pack is degraded" }},
-		"digests differ":                        {replicasAgree, func(s *story) { s.record.Work = map[string]float64{MetricMismatches: 1} }},
-		"the head cannot be read":               {durable, func(s *story) { s.Head, s.Snapshots, s.Unread = 0, nil, "unavailable" }},
-		"a calm cluster commits nothing":        {carriesOn, func(s *story) { s.goOn() }},
-		"a read is refused as full":             {trueErrors, func(s *story) { s.fresh.Code = client.Full }},
-		"a refusal takes too long":              {boundedTime, func(s *story) { s.outage.End += GatewayBound }},
+		"a group that was whole loses two":      {needsMajority, func(s *story) { s.killAround(s.fresh, s.fresh, "n1", "n3"); s.wholeBetween(s.fresh) }},
+		"a group of two loses one": {needsMajority, func(s *story) {
+			s.wholeBetween(s.fresh)
+			s.record.Waits = s.record.Waits[2:]
+			s.killAround(s.fresh, s.fresh, "n1")
+		}},
+		"a dead node is given a shard":        {protected, func(s *story) { put, stat := s.scribble(); s.killAround(put, stat, "n1") }},
+		"a stripe is narrower than was asked": {protected, func(s *story) { s.Stripe, s.probe.Blocks[0].Protection = client.Stripe{Data: 2, Parity: 2}, "2+1" }},
+		"a pack lacks a shard":                {protected, func(s *story) { s.Stripe, s.probe.Blocks[0].Protection = client.Stripe{Data: 2, Parity: 2}, "2+2" }},
+		"a pack stays crowded":                {protected, func(s *story) { s.crowd(); s.probe.Final = true }},
+		"an outcome is forgotten early":       {appliedOnce, func(s *story) { s.forget(time.Minute) }},
+		"the cluster is never whole":          {heals, func(s *story) { s.record.Waits[0].Lack = "a pack is degraded" }},
+		"digests differ":                      {replicasAgree, func(s *story) { s.record.Work = map[string]float64{MetricMismatches: 1} }},
+		"the head cannot be read":             {durable, func(s *story) { s.Head, s.Snapshots, s.Unread = 0, nil, "unavailable" }},
+		"a calm cluster commits nothing":      {carriesOn, func(s *story) { s.goOn() }},
+		"a read is refused as full":           {trueErrors, func(s *story) { s.fresh.Code = client.Full }},
+		"a refusal takes too long":            {boundedTime, func(s *story) { s.outage.End += GatewayBound }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newUntold()
