@@ -78,3 +78,38 @@ func TestAPackThatIsLostOnItsWayToTheLogDestroysNoOlderCopy(t *testing.T) {
 		}
 	}
 }
+
+// The block has three fallbacks, of which only the oldest can be read, and every replica has restarted since they were made.
+func TestABlockComesBackThroughSeveralPacksThatWereLostInTurn(t *testing.T) {
+	r, data := newRig(t), random(store.SmallBytes+4096)
+	ns := r.create("tiles", 4*store.SmallBytes)
+	r.commit(ns, files{"cited": data})
+	old, oldFiles := r.packOf(ns, "", "cited"), r.largeFiles()
+	r.endLease(ns, old)
+	given := []*blockpb.Pack{old}
+	for range 3 {
+		reserved := r.propose(ns, &pb.Command{Op: &pb.Command_Reserve{Reserve: &pb.Reserve{LifeMs: 600_000, NeedBytes: uint64(len(data))}}})
+		fresh := &blockpb.Pack{Id: &blockpb.PackId{Lease: reserved.Lease.Id, Writer: 1, Number: 1}, Scheme: old.Scheme, Blocks: []*blockpb.Block{block.Describe(data)}}
+		must(t, r.packs.Write(t.Context(), ns.Id, fresh, append(make([]byte, 0, block.CodedBytes(old.Scheme, len(data))), data...)))
+		for path := range r.largeFiles() {
+			if !oldFiles[path] {
+				if err := rot(path); !errors.Is(err, fs.ErrNotExist) {
+					must(t, err)
+				}
+			}
+		}
+		r.propose(ns, &pb.Command{Op: &pb.Command_Swap{Swap: &pb.Swap{Packs: []*blockpb.Pack{fresh}, From: []*blockpb.PackId{given[len(given)-1].Id}}}})
+		r.endLease(ns, fresh)
+		given = append(given, fresh)
+	}
+	for id := uint32(firstMeta); id < firstStore; id++ {
+		r.stopServer(id)
+		r.startServer(id)
+	}
+
+	r.run(firstMeta, gatewayNode, nil)
+	for _, pack := range given {
+		r.awaitHolding(ns.Id, pack, holding{})
+	}
+	r.wantFiles(ns, files{"cited": data})
+}
