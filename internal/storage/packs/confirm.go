@@ -74,6 +74,8 @@ func (p *Packs) Verify(ctx context.Context, namespace uint64, places []*blockpb.
 		packs[i], spans[i], bytes = place.Pack, spanOf(place), bytes+int(place.Block.Size)
 	}
 	patience := min(receiptPatience+transferTime(bytes, fairBytesPerSecond/2), 2*basePatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	for i, standing := range p.newInquiry(namespace, packs, spans).run(ctx, patience, (*Standing).Whole) {
 		sound = append(sound, standing.Whole())
 		for place, shard := range packs[i].Shards {
@@ -175,8 +177,8 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 			if in.note(q); q.awaited {
 				awaited--
 			}
-			// A store looks at each shard on its disk, so patience that does not reckon with bytes is for one question.
-			if q.err == nil && q.spans == nil {
+			// A store looks at each shard on its disk, and may have to seek for it, so the patience is for one question.
+			if q.err == nil {
 				timeUp.Reset(patience)
 			}
 		case <-stragglers:

@@ -29,3 +29,21 @@ func TestStoresThatMustSeekForEachShardConfirmManyPacks(t *testing.T) {
 		t.Fatal("a pack whose shards are all there is not confirmed")
 	}
 }
+
+func TestStoresThatMustSeekForEachShardReadBackManySmallPacks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	var written []*blockpb.Pack
+	for range 700 {
+		written = append(written, r.write(&block.Scheme{Data: 1, Parity: 2}, 100).Pack)
+	}
+	r.hook.Store(new(func(_ uint32, op errorfs.Op) {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") {
+			time.Sleep(4 * time.Millisecond)
+		}
+	}))
+	defer r.hook.Store(nil)
+	if i := slices.IndexFunc(r.ConfirmReadable(t.Context(), namespace, written, block.MaxBytes), func(s Standing) bool { return !s.Readable() }); i >= 0 {
+		t.Fatalf("pack %d, whose shards are all there, is not confirmed", i)
+	}
+}

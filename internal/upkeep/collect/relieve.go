@@ -34,7 +34,10 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	}
 	page := answer.Fallbacks
 	t.state.relieveFrom = page.Next
-	standings := r.packs.ConfirmReadable(ctx, ns.Id, page.Successors, math.MaxInt)
+	// However slow the stores are, the round keeps time to act on what they have confirmed.
+	asking, cancel := context.WithTimeout(ctx, roundPatience/2)
+	defer cancel()
+	standings := r.packs.ConfirmReadable(asking, ns.Id, page.Successors, math.MaxInt)
 	relieve, stranded := &pb.Relieve{}, make([][]*blockpb.Place, len(standings))
 	for _, found := range page.Found {
 		needed := false
