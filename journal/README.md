@@ -90,3 +90,105 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [89](89-a-leader-of-one-core.md) A leader of one core, and large blocks beside small ones
 - [90](90-tails-on-one-machine.md) Tails on one machine: the shared disk, and the generator
 - [91](91-reads-beside-overload.md) Reads beside an overloaded namespace
+
+## Bugs
+
+One entry for each: how it showed, its cause, its fix, its test and its cost. The [README](../README.md#known-issues) lists those that are open.
+
+- [Bug 01. A burst of small copies kills a namespace](bug-01-unbounded-batch.md)
+- [Bug 02. A lost upload of equal bytes destroyed a snapshot](bug-02-equal-bytes-destroy-a-snapshot.md)
+- [Bug 03. Commits were acknowledged on shards that were already lost](bug-03-old-receipts.md)
+- [Bug 04. A skipped upload was never readable, and publishing again did not heal](bug-04-skipped-uploads.md)
+- [Bug 05. Copies of lost bytes were acknowledged](bug-05-copies-of-lost-bytes.md)
+- [Bug 6. A file that changes during its upload is published half old and half new](bug-06-file-changes-during-upload.md)
+- [Bug 07. An old image of a lone voter led beside the group that it had become](bug-07-old-lone-voter.md)
+- [Bug 08. Only the `meta` folder went back, and nobody noticed](bug-08-old-meta-folder.md)
+- [Bug 09. A paused node and a copy of its folder both voted](bug-09-copy-beside-a-paused-node.md)
+- [Bug 10. A failed sync leaves a hole in the Raft log](bug-10-failed-sync.md)
+- [Bug 11. `node rm` gives up the last copy](bug-11-last-copy.md)
+- [Bug 12. Equal bytes cost a replicated file its zone](bug-12-equal-bytes-lose-a-zone.md)
+- [Bug 13. A group of five lost a commit when two disks went back](bug-13-five-voters-one-round.md)
+- [Bug 14. One bad sector costs a store its shards, unseen](bug-14-bad-sector.md)
+- [Bug 15. `link/..` in a local path leads to another folder](bug-15-dotdot-after-a-link.md)
+- [Bug 16. A half-formed cluster gave a namespace one copy for ever](bug-16-half-formed-cluster.md)
+- [Bug 17. A removed replica was erased on the word of a read](bug-17-erased-on-a-read.md)
+- [Bug 18. After a `node rm` that failed, the root did without a voter that was still a member](bug-18-a-removal-that-failed.md)
+- [Bug 19. A store vouches for shards that are gone](bug-19-shards-that-are-gone.md)
+- [Bug 20. A deleted namespace is read under its successor's name](bug-20-reused-name.md)
+- [Bug 21. A removed snapshot still reads](bug-21-removed-snapshot.md)
+- [Bug 22. Copying an absent folder into a transaction succeeds](bug-22-copy-of-nothing.md)
+- [Bug 23. In a write that the client splits, a restore undoes its neighbours](bug-23-split-write-and-restore.md)
+- [Bug 24. Conditions were dropped](bug-24-conditions-are-dropped.md)
+- [Bug 25. Repeating `sync --key` says that nothing was applied, or names another's version](bug-25-sync-key.md)
+- [Bug 26. An order was refused, and happened later](bug-26-refused-and-applied-later.md)
+- [Bug 27. `init` founded a second cluster, and clients used both](bug-27-a-second-cluster.md)
+- [Bug 28. A large change with no condition ends in conflict](bug-28-conflict-without-a-condition.md)
+- [Bug 29. Status said ok of stripes that one zone destroys](bug-29-status-hides-exposed-stripes.md)
+- [Bug 30. `damaged`, for volumes that are only away](bug-30-volume-that-is-away.md)
+- [Bug 31. Good commits are refused as invalid](bug-31-good-commits-refused.md)
+- [Bug 32. A listing fails with "no leader"](bug-32-page-too-large.md)
+- [Bug 33. A delayed large put is told not_found](bug-33-late-large-put.md)
+- [Bug 34. A listing drops a shard that moves](bug-34-shard-that-moves.md)
+- [Bug 35. Six small wrong answers](bug-35-small-wrong-answers.md)
+- [Bug 36. Creating a namespace with a deleted one's ID succeeded, and made nothing](bug-36-a-deleted-namespaces-id.md)
+- [Bug 36. Four faults of the command line](bug-36-command-line.md)
+- [Bug 37. Whoever reached a port could read, delete, vote and erase](bug-37-whoever-reaches-a-port.md)
+- [Bug 38. Any web page could delete snapshots and namespaces](bug-38-any-web-page-can-delete.md)
+- [Bug 39. Deleted namespaces used up the cluster](bug-39-deleted-namespaces-use-up-the-cluster.md)
+- [Bug 40. A group that lost its leader during a change of members never elected another](bug-40-leader-lost-during-a-change.md)
+- [Bug 41. A group waited for ever for a voter that had left](bug-41-learner-never-asked-again.md)
+- [Bug 42. One wiped and one crashed voter waited for an operator, with every node up](bug-42-wiped-and-crashed.md)
+- [Bug 43. With syncs of 1.7 s no write succeeded](bug-43-slow-syncs.md)
+- [Bug 44. Idle connections used up a node's file descriptors](bug-44-cap-on-connections.md)
+- [Bug 44. A passing lack of file descriptors stops stores and replicas](bug-44-file-descriptors-on-disk.md)
+- [Bug 45. A few silent or slow clients blocked a gateway](bug-45-slow-clients-block-a-gateway.md)
+- [Bug 46. Unread listings took memory without bound](bug-46-unread-listings.md)
+- [Bug 47. A damaged index panics the node at its start](bug-47-panic-at-start.md)
+- [Bug 48. After a restart with a smaller `--max-log-bytes` no write succeeded](bug-48-lower-log-bound.md)
+- [Bug 49. An `ns rm` that was cut short was never finished](bug-49-half-removed-namespace.md)
+- [Bug 50. `--timeout` and SIGTERM do nothing at a blocked pipe](bug-50-blocked-pipes.md)
+- [Bug 51. A voter on a full disk was never replaced](bug-51-voter-on-a-full-disk.md)
+- [Bug 52. A slow learner was neither promoted nor replaced](bug-52-slow-learner.md)
+- [Bug 53. A full cluster cannot delete, and never compacts](bug-53-full-cluster.md)
+- [Bug 54. A transaction expires while in use](bug-54-transaction-expires-in-use.md)
+- [Bug 55. A large copy cannot be stopped](bug-55-runaway-copy.md)
+- [Bug 56. The README's "Try it" fails when pasted](bug-56-try-it.md)
+- [Bug C1. After a crash a namespace gave no answer for a minute, with every node up](bug-c1-slow-start.md)
+- [Bug C2. Garbage was still on the disks a minute after the load had stopped](bug-c2-garbage-left-at-rest.md)
+- [Bug C3. The fault test missed its floors of 30 diffs and 30 logs](bug-c3-too-few-diffs.md)
+- [Bug C4. A test corrupted a copy that its store was moving](bug-c4-corrupt-copies-test.md)
+- [Bug C5. A failed manifest panics Pebble](bug-c5-failed-manifest.md)
+- [Bug C6. `varve dev` gave up on a founding that had succeeded](bug-c6-slow-founding.md)
+- [Bug C7. The checker took a namespace to have no replicas](bug-c7-checker-trusts-a-creation.md)
+- [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
+- [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
+- [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
+- [Bug. Refused S3 documents doubled a gateway's memory](bug-new-documents-garbage.md)
+- [Bug. One emptied disk beside one unseen rollback loses commits](bug-new-emptied-beside-rolled-back.md)
+- [New bug. fsspec publishes a file that was only partly written](bug-new-fsspec-half-files.md)
+- [Bug. A voter gave up its replicas beside one that had just died](bug-new-given-up-beside-a-dead-voter.md)
+- [Bug. A large move on a branch stays half done](bug-new-half-a-move-on-a-branch.md)
+- [Bug. A merge was held up for a path that it left alone](bug-new-held-up-for-a-path-that-yields.md)
+- [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
+- [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
+- [Every mark made every namespace scan all its packs](bug-new-marks-and-scans.md)
+- [New bug. Nodes that could not dial took a led group for an outage](bug-new-no-dials.md)
+- [Bug. A build took an older one's folders and clusters for its own](bug-new-older-builds.md)
+- [Bug. A revoked key made itself a new one](bug-new-orders-of-revoked-keys.md)
+- [A snapshot can be outrun for ever (open)](bug-new-outrun-snapshot.md)
+- [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
+- [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
+- [New bug. Python loses writes in a transaction, or commits a part of one](bug-new-python-transactions.md)
+- [Bug. A raise of protection ended for good while stores were written off](bug-new-raise-ends-beside-written-off-stores.md)
+- [New bug. A copy of an object onto itself undoes a PUT](bug-new-s3-copy-undoes-a-write.md)
+- [New bug. An S3 listing mixes two versions](bug-new-s3-listing-mixes-versions.md)
+- [New bug. A presigned URL opens more than was signed](bug-new-s3-presigned-urls.md)
+- [New bug. A conditional PUT is refused because of itself](bug-new-s3-put-refused-by-itself.md)
+- [New bug. An SDK's retry of an S3 write undoes another's write](bug-new-s3-repeated-put.md)
+- [New bug. Five small wrong answers at the S3 door](bug-new-s3-small-wrong-answers.md)
+- [Simulation seed 120: a group that never elects again](bug-new-seed-120.md)
+- [Syncs of over 8 s defeated every election](bug-new-slow-votes.md)
+- [Bug. `theirs` deletes a file whose move it leaves out](bug-new-theirs-loses-a-move.md)
+- [Bug. Two tests that failed on a crowded machine](bug-new-two-tests-on-a-crowded-machine.md)
+- [New bug. One bad sector in `formats` or `identity` kept a node from starting](bug-new-unreadable-small-records.md)
+- [New bug. One multipart upload is committed twice](bug-new-upload-completed-twice.md)
