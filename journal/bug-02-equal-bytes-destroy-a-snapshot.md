@@ -29,3 +29,9 @@ So a block is lost only with a pack that the rows had it in, and that was read w
 **Cost**, not measured. Every swap, and every upload of bytes that the namespace has, writes a row for each old pack, has the new packs read once, and takes a share of one more entry.
 The old shards are garbage some tenths of a second later, and not while the new pack cannot be read. After such a loss the block does not read until it has moved again.
 A new table, a new command and a field of the header, so builds must not be mixed.
+
+## `node rm` did not count fallbacks
+
+A block cannot move again while too few stores are left for the lost pack's scheme, or while the fallback's own nodes are down. A fallback is in no layout, so `node rm` took
+a node with the only readable copy to hold nothing. Its list now has the fallbacks of blocks whose packs the rows know to be unreadable. `TestANodeStillHoldsAFallbackWhoseSuccessorIsLost`
+in `internal/metadata/namespace` shows it. That costs a removal one pass over the fallbacks, and changes no format. A fallback is not repaired while it waits.

@@ -89,6 +89,24 @@ func (f *fallbackFinder) keeps(name block.ShardName) bool {
 	return slices.ContainsFunc(f.packs, func(pack *blockpb.Pack) bool { return placeOf(pack, name) >= 0 })
 }
 
+// neededFallbacks returns those with such a shard that have a block which cannot be read where it has gone. No layout has them.
+func neededFallbacks(rows *tables.Reader, such func(*blockpb.Shard) bool) (needed []*blockpb.Pack) {
+	stores, known := loadStores(rows), &blockRows{}
+	stranded := func(b *blockpb.Block) bool {
+		at := known.get(rows, b.Sha256)
+		return at != nil && beyondParity(known.pack(rows, at.Pack).Pack, stores.missing)
+	}
+	cursor := rows.ScanPrefix(tableKey(tableFallbacks))
+	defer cursor.Close()
+	for ; cursor.Valid(); cursor.Next() {
+		row := &pb.Fallback{}
+		if cursor.Read(row); slices.ContainsFunc(row.Pack.GetShards(), such) && slices.ContainsFunc(row.Pack.Blocks, stranded) {
+			needed = append(needed, withoutBlocks(row.Pack))
+		}
+	}
+	return needed
+}
+
 // fallbacks takes whole rows, until their blocks are many, or the packs that have those now are large.
 func (s *surveyor) fallbacks(settings *varvepb.Settings) *pb.Fallbacks {
 	page, successors, blocks := &pb.Fallbacks{Settings: settings}, map[packName]uint32{}, 0

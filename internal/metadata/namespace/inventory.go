@@ -71,7 +71,9 @@ func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	next := pageByLayouts(rows, q.GetFrom(), held, func(pack *blockpb.Pack) {
 		page.Packs = append(page.Packs, withoutBlocks(pack))
 	})
-	page.Next = bytes.TrimPrefix(next, []byte{byLayouts})
+	if page.Next = bytes.TrimPrefix(next, []byte{byLayouts}); len(page.Next) == 0 {
+		page.Packs = append(page.Packs, neededFallbacks(rows, held)...)
+	}
 	return page
 }
 
