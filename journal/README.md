@@ -90,6 +90,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [89](89-a-leader-of-one-core.md) A leader of one core, and large blocks beside small ones
 - [90](90-tails-on-one-machine.md) Tails on one machine: the shared disk, and the generator
 - [91](91-reads-beside-overload.md) Reads beside an overloaded namespace
+- [92](92-what-the-fixes-cost.md) What the bugs' fixes cost
 
 ## Bugs
 

@@ -24,3 +24,6 @@ and proposed three times, and its gateway takes a new lease. Entries of commits 
 **A refusal that the fix caused.** With a node or a zone dead, and too few stores left for a stripe, a small put failed if the namespace had its bytes as a stripe: the gate asked for a stripe
 until the nodes were marked down, which is never while the root is down. The gateway now writes as many copies as survive the same losses, if it cannot write the stripe.
 `TestASmallFileThatTheNamespaceHasAsAStripeCanBePutWhileAZoneIsDead` in `internal/gateway` shows it. `test/python` tries the healing through Python's `upload`.
+
+About one simulation in 200 (seeds 800409, 800412 and 801167 at 7c82eac) then failed `protected` on such a block, of four copies. The checker was wrong: it knew only two schemes by name, and four copies
+survive as much as either. It now takes parity + 1 copies for a small block under `auto`, on distinct nodes and spread over the zones, and nothing else (`TestCopiesMayStandForAStripeOnlyIf…`).

@@ -82,7 +82,7 @@ def judge_layouts(rec, check):
     striped = {}  # when each keepsake was first seen as a stripe
     for block in sorted(rec["layouts"], key=lambda b: b["t1"]):
         nodes, t, key = block["nodes"], block["t0"], (block["ns"], block["path"])
-        allowed = {"6+3": 9} | ({} if SPACES.get(block["ns"], {}).get("protection") == "erasure" else {"3x": 3})
+        allowed = {"6+3": 9} | ({} if SPACES.get(block["ns"], {}).get("protection") == "erasure" else {"3x": 3, "4x": 4})  # 4x takes over from a stripe
         check("P9", len(set(nodes)) == len(nodes), "shards lie on distinct nodes", t, block)
         check("P10", allowed.get(block["protection"]) == len(nodes), "a block is as strong as was asked", t, block, via="P87" * block.get("raised", 0))
         if block.get("at_rest"):
