@@ -12,6 +12,6 @@ Each of the first four has a test that fails without its fix. Which of them thos
 4. A swap that got no answer in time counted as failed, and doubled the rest before the next round, up to 20 s. Mostly it had been applied. It now leaves the usual rest. `TestASwapInDoubtDoesNotLengthenTheRest`.
 5. The check took as final an audit that ended after its deadline, though it had begun before. The last now begins at the deadline, which is the same: no rest, and no audit of the usual length, runs past it.
 6. The check took two equal looks for rest, and judged the bytes by them. In the one failure of which there is a record, a namespace was so judged 12 s into its 60, and had exactly the bytes that it needed at its next look, after 33 s.
-   Another was still releasing bytes, with pauses of up to 6 s. `test/promises` now judges the look at the deadline, which makes each of its runs up to a minute longer. What held those bytes was not found out.
+   Another was still releasing bytes, with pauses of up to 6 s. `test/promises` now judges the look at the deadline, which makes each of its runs up to a minute longer. What held those bytes is told in [a later entry](bug-new-collection-creeps-on-a-slow-log.md).
 
 **Cost.** Leaders, and not followers, answer the sweep that follows a double failure, and it waits for a majority. A small store asks up to four times as many questions at rest. No format changed.

@@ -272,7 +272,7 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 func (s step) advance() *pb.Result {
 	s.work()
 	s.advanceStagedCommit()
-	s.collect()
+	s.catchUp()
 	return &pb.Result{More: s.header.Behind}
 }
 

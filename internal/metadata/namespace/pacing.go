@@ -26,6 +26,17 @@ func (s step) collect() {
 	}
 }
 
+// catchUp is collection's share of an Advance. Each of those costs a round of the log, which on a slow cluster takes far longer
+// than a small piece does. So collection that has long been behind gets as much as other large work.
+func (s step) catchUp() {
+	h, b := s.header, s.budget()
+	for range 1 << collectionHalvings {
+		if s.collect(); !h.Behind || h.LoggedMs < later(h.CollectedMs, mostWaitMs) || b.spent() {
+			return
+		}
+	}
+}
+
 // payDebt has collection ride in the entries that are sent anyway, now and then. It also keeps it up with any rate of
 // commits: while it is behind, each entry owes it twice the work that it did itself.
 func (s step) payDebt(work int) {
