@@ -106,6 +106,15 @@ func TestATrueRecordOfAResolvedConflictPasses(t *testing.T) {
 	}
 }
 
+func TestTheirsMayMeetAConflictWhereItMovedAFile(t *testing.T) {
+	s := newSequel()
+	s.write(Write{In: s.losing.Write, Changes: []Change{{Path: "c", From: "b", Move: true}}}, Call{Code: CodeOK})
+	s.Writes[s.lost.Write].OnConflict, s.lost.Files = "theirs", []File{{Path: "c", Version: 3}}
+	for _, breach := range Check(s.record, nil).Breaches {
+		t.Error(breach)
+	}
+}
+
 // put returns the one change that begin made.
 func (s *sequel) put(begin *Call) *Change { return &s.Writes[begin.Write+1].Changes[0] }
 
@@ -141,6 +150,14 @@ func doctoredTransactions() map[string]doctoredSequel {
 		"ours leaves a commit's file":   {wholeCommits, func(s *sequel) { s.resolved("ours", File{"c", 3, 10}, Content{1, 10}) }},
 		"ours meets a conflict":         {firstCommitter, func(s *sequel) { s.Writes[s.lost.Write].OnConflict = "ours" }},
 		"theirs meets a conflict, and moved nothing": {firstCommitter, func(s *sequel) {
+			s.Writes[s.lost.Write].OnConflict, s.lost.Files = "theirs", []File{{Path: "c", Version: 3}}
+		}},
+		"theirs meets a conflict where it moved a file, and nobody else wrote": {firstCommitter, func(s *sequel) {
+			s.write(Write{In: s.losing.Write, Changes: []Change{{Path: "h", From: "b", Move: true}}}, Call{Code: CodeOK})
+			s.Writes[s.lost.Write].OnConflict, s.lost.Files = "theirs", []File{{Path: "h"}}
+		}},
+		"theirs meets a conflict for a move that was refused": {firstCommitter, func(s *sequel) {
+			s.write(Write{In: s.losing.Write, Changes: []Change{{Path: "c", From: "h", Move: true}}}, Call{Code: "not_found"})
 			s.Writes[s.lost.Write].OnConflict, s.lost.Files = "theirs", []File{{Path: "c", Version: 3}}
 		}},
 		"a conflict lists a path that nobody contests": {firstCommitter, func(s *sequel) {

@@ -271,7 +271,7 @@ func (c *checker) checkEnding(txn *transaction) {
 		case aborts && call.Code == client.Conflict && version == 0:
 			c.breach(trueErrors, "an abort was refused, but the transaction made no version", txn.begin, commits, txn.aborts)
 		case aborts:
-		case call.Code == client.Conflict && txn.commit.OnConflict != "" && !txn.wouldLoseMoves(call):
+		case call.Code == client.Conflict && txn.commit.OnConflict != "" && !c.wouldLoseMoves(txn, call):
 			c.breach(firstCommitter, "a transaction with no condition chose a side, and still met a conflict", txn.begin, commits)
 		case call.Code == client.Conflict && !c.hasRival(txn.commit, c.touched(txn.commit), txn.base, call.End):
 			c.breach(firstCommitter, "a transaction lost although no one had touched its paths", txn.begin, c.touched(txn.commit), commits)
@@ -285,12 +285,13 @@ func (c *checker) checkEnding(txn *transaction) {
 	c.countEnding(txn, commits, version)
 }
 
-// wouldLoseMoves reports whether a conflict is the one that theirs may meet: it lists only paths that files were moved to.
-func (txn *transaction) wouldLoseMoves(conflict *Call) bool {
+// wouldLoseMoves reports whether a conflict is the one that theirs may meet: it lists only contested paths that files were moved to.
+func (c *checker) wouldLoseMoves(txn *transaction, conflict *Call) bool {
 	other := func(file File) bool {
-		return !slices.ContainsFunc(txn.staged, func(w *Write) bool {
-			return slices.ContainsFunc(w.Changes, func(c Change) bool { return c.Move && c.Path == file.Path })
-		})
+		movesThere := func(w *Write) bool {
+			return slices.ContainsFunc(w.Changes, func(change Change) bool { return change.Move && change.Path == file.Path })
+		}
+		return !slices.ContainsFunc(c.applied(txn, never), movesThere) || !c.hasRival(txn.commit, []string{file.Path}, txn.base, conflict.End)
 	}
 	return txn.commit.OnConflict == string(client.Theirs) && len(conflict.Files) > 0 && !slices.ContainsFunc(conflict.Files, other)
 }
