@@ -57,6 +57,8 @@ type Destination struct {
 	Protection string
 	// Hold drops the changes, and has the transaction keep their blocks for a later publish to name.
 	Hold bool
+	// Call, if set, is the same in every attempt at one write, which is then applied once.
+	Call []byte
 }
 
 // Publish is one commit in the making: its changes are added, its bytes go to the stores as they
@@ -210,6 +212,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
+	piece.Call = p.to.Call
 	if p.upload != nil {
 		p.upload.dropIntake()
 	}
@@ -355,6 +358,10 @@ func (u *upload) rewrite(packs []*blockpb.Pack, refusals []*pb.Refusal) error {
 			return err
 		}
 		packs[refusal.Pack], err = u.g.packs.Rewrite(u.ctx, u.ns.Id, old, fresh.NextPack(), refusal.Scheme)
+		if errs.Is(err, errs.Unavailable) && refusal.Scheme.Data > 1 && u.scheme(int(old.Blocks[0].Size)).GetData() == 1 {
+			// Only an older copy of some block calls for a stripe, and too few stores are left for one. Copies can be as strong.
+			packs[refusal.Pack], err = u.g.packs.Rewrite(u.ctx, u.ns.Id, old, fresh.NextPack(), &block.Scheme{Data: 1, Parity: refusal.Scheme.Parity})
+		}
 		if errs.Is(err, errs.Damaged) {
 			// Nothing that was saved is harmed, and the sender still has the bytes.
 			return errs.New(errs.Unavailable, "the upload was lost before it could be committed; nothing was applied")

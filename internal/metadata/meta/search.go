@@ -27,8 +27,8 @@ const (
 // search takes one request round a group's replicas until one answers it.
 type search struct {
 	*Client
-	lane     transport.Lane
 	kind     transport.Kind
+	lane     transport.Lane
 	request  *metapb.Request
 	name     string
 	replicas []uint64

@@ -34,6 +34,7 @@ const (
 	// Repair and re-coding. What the loss of a node calls for has no table: Inspect derives it from the layouts.
 	tableReplacements = 'w' // a replacement's lease, writer, number → the PackId of the pack that has shards of that name
 	tableRecodable    = 'R' // logged time of entry plus 1, lease, writer, number → Contents
+	tableFallbacks    = 'F' // the lease, writer, number in some shards' names, entry → Fallback
 
 	// Leases and transactions.
 	tableLeases  = 'l' // ID → Lease
@@ -53,6 +54,7 @@ const (
 	tableSlowOutcomes = 'u' // birth, nonce → Result, of a large commit that outlasted half an outcome's life
 	tableKeys         = 'k' // idempotency key → Key
 	tableKeyAges      = 'e' // logged time, idempotency key → Mark
+	tableCalls        = 'z' // span of logged time, digest of a call and its changes → Key
 )
 
 // Parts keeps the tables that commits look rows up in apart from those that are written in order and deleted by range.

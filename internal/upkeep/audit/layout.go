@@ -13,6 +13,7 @@ import (
 const (
 	tableHeader       = 'a'
 	tableChanges      = 'C' // lease, folder or path, NUL, entry, place
+	tableFallbacks    = 'F' // the ID in some shards' names, entry
 	tableLayouts      = 'L' // varints: scheme; for each disk in order, its node and twice its incarnation, plus 1 if faulty
 	tableMembers      = 'M' // the same, lane, pack
 	tableRecodable    = 'R' // logged time, pack: its contents, while it waits to be re-coded
@@ -39,6 +40,7 @@ const (
 	tableReplacements = 'w' // a replacement's lease, writer, number
 	tableKept         = 'x' // version of death, path
 	tableTraces       = 'y' // version of creation, path
+	tableCalls        = 'z' // span of logged time, digest
 
 	// afterNumber is where a key goes on after its table and its first number.
 	afterNumber  = 1 + 8
@@ -66,13 +68,13 @@ func keyBytes(table byte) (least, most int) {
 		return packKeyBytes, packKeyBytes
 	case tableMembers:
 		return packKeyBytes + 1, math.MaxInt
-	case tableSparse, tableRecodable:
+	case tableSparse, tableRecodable, tableFallbacks:
 		return packKeyBytes + 8, packKeyBytes + 8
 	case tableLeases, tableStores, tableCleanups, tablePins:
 		return afterNumber, afterNumber
 	case tableFiles, tableKeys, tableSnapshots, tableFates, tableLayouts:
 		return 2, math.MaxInt
-	case tableIntents, tableClaims, tableChanges, tableOutcomes, tableSlow, tableKeyAges:
+	case tableIntents, tableClaims, tableChanges, tableOutcomes, tableSlow, tableKeyAges, tableCalls:
 		return afterNumber, math.MaxInt
 	case tableVersions, tableTraces, tableKept:
 		return afterNumber + 1, math.MaxInt
