@@ -162,6 +162,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug C6. `varve dev` gave up on a founding that had succeeded](bug-c6-slow-founding.md)
 - [Bug C7. The checker took a namespace to have no replicas](bug-c7-checker-trusts-a-creation.md)
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
+- [Bug. Collection crept on a slow log](bug-new-collection-creeps-on-a-slow-log.md)
 - [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
 - [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
 - [Bug. Refused S3 documents doubled a gateway's memory](bug-new-documents-garbage.md)
@@ -181,6 +182,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
 - [New bug. Python loses writes in a transaction, or commits a part of one](bug-new-python-transactions.md)
 - [Bug. A raise of protection ended for good while stores were written off](bug-new-raise-ends-beside-written-off-stores.md)
+- [Bug. A copy of some hundreds of small files was refused on disks that seek](bug-new-read-back-on-seeking-disks.md)
 - [New bug. A copy of an object onto itself undoes a PUT](bug-new-s3-copy-undoes-a-write.md)
 - [New bug. An S3 listing mixes two versions](bug-new-s3-listing-mixes-versions.md)
 - [New bug. A presigned URL opens more than was signed](bug-new-s3-presigned-urls.md)

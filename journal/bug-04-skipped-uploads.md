@@ -26,4 +26,5 @@ until the nodes were marked down, which is never while the root is down. The gat
 `TestASmallFileThatTheNamespaceHasAsAStripeCanBePutWhileAZoneIsDead` in `internal/gateway` shows it. `test/python` tries the healing through Python's `upload`.
 
 About one simulation in 200 (seeds 800409, 800412 and 801167 at 7c82eac) then failed `protected` on such a block, of four copies. The checker was wrong: it knew only two schemes by name, and four copies
-survive as much as either. It now takes parity + 1 copies for a small block under `auto`, on distinct nodes and spread over the zones, and nothing else (`TestCopiesMayStandForAStripeOnlyIf…`).
+survive as much as either. It now takes parity + 1 copies wherever it took three, on distinct nodes and spread over the zones, and nothing else (`TestCopiesMayStandForAStripeOnlyIf…`).
+Seed 800585 showed the same of the four copies that [bug 12](bug-12-equal-bytes-lose-a-zone.md) calls for.

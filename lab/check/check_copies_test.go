@@ -23,7 +23,7 @@ func TestCopiesMayStandForAStripeOnlyIfTheyAreAsStrongAsBothSchemes(t *testing.T
 		{"auto", 1, 10, nodes[:2], false},
 		{"auto", 4, 10, nodes, false},
 		{erasure, 3, 10, nodes, false},
-		{"replicated", 3, 10, nodes, false},
+		{"replicated", 3, 10, nodes, true},
 	} {
 		h := &History{Protection: c.protection, Copies: 3, Stripe: client.Stripe{Data: 2, Parity: c.parity}}
 		if what := r.weakness(h, Block{c.size, fmt.Sprintf("%dx", len(c.nodes)), c.nodes}, true); (what == "") != c.sound {

@@ -148,8 +148,8 @@ func (r *Record) weakness(h *History, block Block, final bool) string {
 	shards, spare := int(stripe.Data+stripe.Parity), int(stripe.Parity)
 	if block.Protection == fmt.Sprintf("%dx", copies) && h.mayBeCopies(block.Size) {
 		shards, spare = int(copies), int(copies-1)
-	} else if block.Protection == fmt.Sprintf("%dx", spare+1) && spare >= int(copies) && h.Protection == "auto" && h.mayBeCopies(block.Size) {
-		// Copies that take over from a stripe of equal bytes must survive as many losses as it did.
+	} else if block.Protection == fmt.Sprintf("%dx", spare+1) && spare >= int(copies) && h.mayBeCopies(block.Size) {
+		// Where equal bytes were asked for as copies and as a stripe, copies may stand for both if they survive as many losses.
 		shards = spare + 1
 	} else if block.Protection != fmt.Sprintf("%d+%d", stripe.Data, stripe.Parity) {
 		return "a block has less protection than was asked"
