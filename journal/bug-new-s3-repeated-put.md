@@ -12,5 +12,9 @@ taken for each other, even if their IDs are the same. A call that has succeeded 
 **Cost.** Each write from an SDK costs two look-ups and a row of about 30 bytes, for one or two hours; the time was not measured. A conditional PUT no longer leaves a key for ever, and is no longer recognised after that time.
 **The log, the rows and the wire change:** `Commit` and `Transaction` each have a field 155, and there is a table `z`.
 
+**The fix first dropped writes.** The SDK for C++, which pyarrow uses, draws its IDs from a generator that a forked process inherits. So two children of one parent sent the same IDs, and within a second the very same bytes.
+The second child's PUT or delete was acknowledged and not applied. Nothing tells that from a repeat, so this SDK's ID is now ignored, as is that of the SDK for Rust, whose generator is of the same kind (it was not run).
+Their retries are applied again, as on S3. They are known by `User-Agent`. boto3 takes each ID from the system, and is safe across a fork. `TestTheWritesOfForkedProcessesAreNotTakenForRetries` shows it.
+
 **What is left** (`s3-repeated-put`, shown by `moved-on`). A copy whose source has changed, and a conditional delete whose key has, work out other changes in their retry, and are not recognised. The door would have to ask the log
-before it reads, and the row would have to hold the whole reply. A client that sends no ID cannot be helped: its retry is byte for byte a new request.
+before it reads, and the row would have to hold the whole reply. A client that sends no ID cannot be helped: its retry is byte for byte a new request. One that uses an ID again for the very same request, within two hours, is taken to be retrying.

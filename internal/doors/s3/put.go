@@ -125,10 +125,19 @@ func (r *request) writeObject(change *pb.Change, b *body) error {
 	return errRace()
 }
 
-// call is made of the ID that AWS's SDKs keep through their retries. Without it a write whose reply was lost would be applied
+// invocation is the ID that AWS's SDKs keep through their retries, if it is no other call's. Those for C++, which pyarrow uses, and for
+// Rust draw it from a generator that a forked process inherits. One child's write would be taken for another's retry, and dropped.
+func (r *request) invocation() string {
+	if agent := r.UserAgent(); strings.Contains(agent, "aws-sdk-cpp/") || strings.Contains(agent, "aws-sdk-rust/") {
+		return ""
+	}
+	return r.Header.Get(headerInvocation)
+}
+
+// call is made of the invocation's ID. Without it a write whose reply was lost would be applied
 // again, over whatever came between, or be refused because of itself. The log adds the paths and the contents.
 func (r *request) call(first *pb.Change) []byte {
-	id := r.Header.Get(headerInvocation)
+	id := r.invocation()
 	if id == "" {
 		return nil
 	}
@@ -141,7 +150,7 @@ func (r *request) call(first *pb.Change) []byte {
 func (r *request) mayHaveSucceeded(failure error) bool {
 	attempt, _, _ := strings.Cut(r.Header.Get("Amz-Sdk-Request"), ";")
 	failed := noSuchKey(failure) || translate(failure).StatusCode() == http.StatusPreconditionFailed
-	return failed && r.Header.Get(headerInvocation) != "" && attempt != "attempt=1"
+	return failed && r.invocation() != "" && attempt != "attempt=1"
 }
 
 func lostRace(err error) bool {
