@@ -14,16 +14,16 @@ import (
 func TestAnEmptiedDiskBesideAnUnseenRollbackLosesCommits(t *testing.T) {
 	s := newStage(t, 3, Config{}, 1, 2, 3)
 	s.stop(3)
-	image := s.image(2)
+	image, imaged := s.image(2), s.applied(2)
 	s.commit(1, 5, 0)
 	s.verify(1, 1, 2)
-	s.expectLossOf(5, image)
+	s.expectLossBackTo(imaged, image)
 }
 
 func TestAnEmptiedDiskBesideAnImageFromBeforeAMoveLosesCommits(t *testing.T) {
 	s := newStage(t, 4, Config{}, 1, 2, 3)
 	s.stop(3)
-	image := s.image(2)
+	image, imaged := s.image(2), s.applied(2)
 	s.change((*Host).AddLearner, 1, id(4))
 	must(t, s.host(4).Join(1, id(4)))
 	s.change((*Host).Promote, 1, id(4))
@@ -31,7 +31,7 @@ func TestAnEmptiedDiskBesideAnImageFromBeforeAMoveLosesCommits(t *testing.T) {
 	s.commit(1, 5, 0)
 	s.verify(1, 1, 2, 4)
 	s.stop(4)
-	s.expectLossOf(5, image)
+	s.expectLossBackTo(imaged, image)
 }
 
 // Node 2 has forgotten nothing, but would hold the same if it had gone back to an image, and node 3 alone had later commits.
@@ -40,18 +40,25 @@ func TestAGroupWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts(t *testing.T) {
 	s.stop(3)
 	s.stop(2)
 	s.restart(2, true)
+	s.eventually("node 1 has answered", func() bool {
+		status := s.status(2, 1)
+		return !status.Recovering || slices.Equal(status.WaitingFor, []ReplicaID{id(3)})
+	})
 	s.passTicks(2, 6*electionTicks)
 	knownbug.Expect(t, "away-and-restarted", slices.Equal(s.status(2, 1).WaitingFor, []ReplicaID{id(3)}), "two sound voters of three wait for the third")
 	s.restart(3, true)
 	s.verify(1, 1, 2, 3)
 }
 
-func (s *stage) expectLossOf(commands uint64, image *disktest.FS) {
-	acknowledged := s.applied(1)
+// expectLossBackTo does not count the commands that were asked for, since one that met a change of leader is applied beside its retry.
+func (s *stage) expectLossBackTo(imaged uint64, image *disktest.FS) {
+	if acknowledged := s.applied(1); acknowledged < imaged+5 {
+		s.t.Fatalf("the image has %d commands, and the group only %d", imaged, acknowledged)
+	}
 	s.stop(1)
 	s.nodes[2].knows.lost[1].Store(true)
 	s.nodes[3].knows.lost[1].Store(true)
 	s.rollBack(2, image, true)
 	s.restart(3, true)
-	knownbug.Expect(s.t, "emptied-beside-rolled-back", s.applied(s.leader(1)) == acknowledged-commands, "a group whose majority is one emptied disk and one unseen image goes on without their commits")
+	knownbug.Expect(s.t, "emptied-beside-rolled-back", s.applied(s.leader(1)) == imaged, "a group whose majority is one emptied disk and one unseen image goes on without their commits")
 }
