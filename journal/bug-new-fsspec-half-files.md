@@ -24,7 +24,7 @@ A table that pandas wrote through the cache from an `__exit__` was refused, sinc
 
 **What is left.** A file that is never closed, and outlives the handler, makes just the calls that it would have made without the exception, and is published. To discard every dropped file would lose
 `json.dump(x, fs.open(p, "w"))`, and also files that were closed properly behind `gzip.open` or `fsspec.open(…).open()`, which leave ours to the collector.
-`TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows it, as an expected failure. A cached file that is closed by hand in a handler or a `finally` is published, as it was asked to be. One that is opened and closed by hand inside an `__exit__` cannot be told from one that the block had left open, and is refused.
+`TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows it, as an expected failure. So is one that is never closed, and whose exception comes between two `gzip` members: up to there it makes the calls of a whole file. A cached file that is closed by hand in a handler or a `finally` is published, as it was asked to be. One that is opened and closed by hand inside an `__exit__` cannot be told from one that the block had left open, and is refused.
 
 **Tests.** In `python/tests/test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on.
 

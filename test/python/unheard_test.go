@@ -19,4 +19,6 @@ func TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear(t *test
 	}
 	knownbug.Expect(t, "fsspec-dropped-file", strings.Contains(string(published), "dropped half\n"),
 		"a file that is never closed, and outlives the handler of the exception that cut it short, is published in part")
+	knownbug.Expect(t, "fsspec-dropped-file", strings.Contains(string(published), "members first\n"),
+		"a file that is never closed is published in part if an exception comes between two compressed members")
 }
