@@ -5,7 +5,7 @@ Also, a key with a control character was listed as another key, with U+FFFD in i
 
 **Cause.** `fill` took `not_found` as a reason to go on. The older listings' markers were only keys. The XML encoder replaces what it cannot write.
 
-**Fix.** The next page gets 410 `ListingExpired`, which no tool takes for an empty folder, as it might a 404. A marker is the key, `//~`, the version and the namespace's ID; no key holds `//`. Any other marker is a key, even one that begins like this, as `a//~1` does.
+**Fix.** The next page gets 410 `ListingExpired`, which no tool takes for an empty folder, as it might a 404. A marker is the key, `//~`, the version and the namespace's ID; no key holds `//`. Any other marker is a key, even one that begins like this, as `a//~1` and `a//~1.0` do.
 A key that XML cannot hold is refused unless `encoding-type=url` is asked for. The checker in `lab/check` had excused a listing that moved on, and no longer does.
 
 **Tests.** `TestARequestGetsWhatItAsksForOrAnError` (`expired`, `older`, `succeeded`, `odd-keys`).

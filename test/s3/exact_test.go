@@ -69,7 +69,7 @@ func olderListingsAreOfOneVersion(u user, c *harness.Cluster) {
 			u.t.Errorf("%s has %q", line, keys)
 		}
 	}
-	for _, own := range []string{"a", "a//~1", "a//~1.txt"} {
+	for _, own := range []string{"a", "a//~1", "a//~1.0", "a//~1.txt"} {
 		if keys := u.ok("GET /older?marker="+own, nil).text("Key"); keys != "c" {
 			u.t.Errorf("after %q alone come %q", own, keys)
 		}

@@ -130,7 +130,7 @@ func (r *request) followMarker(marker string) *pb.Listing {
 		id, moment, _ := strings.Cut(rest, ".")
 		at, versionErr := strconv.ParseUint(version, 10, 64)
 		began, momentErr := strconv.ParseUint(cmp.Or(moment, "0"), 10, 64)
-		if namespaceID, err := strconv.ParseUint(id, 10, 64); cmp.Or(versionErr, momentErr, err) == nil {
+		if namespaceID, err := strconv.ParseUint(id, 10, 64); cmp.Or(versionErr, momentErr, err) == nil && namespaceID != 0 {
 			r.keepTo(namespaceID)
 			return &pb.Listing{At: at, After: marker[:i], Began: began}
 		}
