@@ -57,7 +57,6 @@ class Run:
         flags = f"--recode-after 3s --scrub-every 12s --compare-every 15s --max-log-bytes {MAX_LOG}"
         flags += " --trash-for 1ms" * (self.args.seed % 2)  # no trash to hide an early erase
         self.config, self.nodes, self.twin = cluster.describe(self.args.varve, self.folder, 12, f"{flags} {self.args.serve}".split(), self.rec["ends"])
-        self.config_file.write_text(json.dumps({key: self.config[key] for key in ("endpoints", "access_key", "secret_key", "ca_file")}))
         self.everyone = list(self.nodes.values())
         self.net, self.admin = cluster.Network(self.everyone, self.twin), Client(self, timeout=20)
         self.rec["zones"] = {node.name: node.zone for node in self.everyone}
@@ -85,6 +84,7 @@ class Run:
         first = self.everyone[0]
         first.start()
         assert any(self.init(first, "--force")["code"] == "ok" for _ in tries(30)), "init failed"
+        self.take_first_key(first)
         client = Client(self, "grown", first)
         client.insist("CreateNamespace", id=self.rng.getrandbits(62) | 1 << 40, settings=SPACES["grown"] | {"copies": {"data": 1, "parity": 0}})
         self.write_keepsakes(client)
@@ -95,6 +95,15 @@ class Run:
         self.heal("P87")
         for i in range(self.KEEPSAKES):
             client.stat(f"k/{i:02}", raised=True)
+
+    def take_first_key(self, node):
+        """The first key is of one cluster, so the one that `varve dev` wrote is of no use in this."""
+        file = self.folder / "first" / "config.json"
+        file.parent.mkdir()
+        asked = ("config", "--token-file", self.folder / "token", "--endpoint", f"127.0.0.1:{node.port}", file)
+        assert any(wire.command(self.args.varve, *asked)[0]["code"] == "ok" for _ in tries(30)), "config failed"
+        self.config.update({key: json.loads(file.read_text())[key] for key in ("access_key", "secret_key")})
+        self.config_file.write_text(json.dumps({key: self.config[key] for key in ("endpoints", "access_key", "secret_key", "ca_file")}))
 
     def init(self, node, *flags):
         return wire.command(self.args.varve, "init", f"127.0.0.1:{node.port}", "--token-file", self.folder / "token", "--retry-for", "2s", *flags)[0]
