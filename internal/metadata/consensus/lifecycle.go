@@ -232,7 +232,7 @@ func (h *Host) reconcile(group uint64) (*consensuspb.Applied, error) {
 		return applied, err
 	}
 	if applied.Index < state.BaseIndex {
-		return applied, fmt.Errorf("its rows end at entry %d, but its log begins after %d", applied.Index, state.BaseIndex)
+		return applied, fmt.Errorf("its tables are damaged or old: its rows end at entry %d, but its log begins after %d", applied.Index, state.BaseIndex)
 	}
 	if term, err := h.log.Reader(group).Term(applied.Index); err == nil && term == applied.Term {
 		return applied, nil
