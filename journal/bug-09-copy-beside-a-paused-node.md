@@ -24,3 +24,5 @@ Only a second voter could change that. `TestTwoCopiesOfALoneVoterAreTwoGroups` s
 
 **Cost.** Ten bytes a batch, a new small file, and a write of it on each peer when a node starts, which its recovery waits for. A copy that is started beside a running node can send that node's replicas through recovery.
 A build without numbers is still heard, and is not fenced.
+
+**What the awaited save costs.** A voter whose syncs hang answers no peer that has restarted, until they return or its disk counts as hung, after a minute. In a group of three, that peer's recovery waits as long.
