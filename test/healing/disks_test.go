@@ -104,9 +104,11 @@ func (s *diskScene) expectRefusing(gateways ...string) {
 	tries.Wait()
 }
 
-// replicas waits until the namespace has three voters, and no node has anything left to mend.
+// replicas waits until the namespace has three voters, and no node has anything left to mend. The status does not
+// show a node that is still starting, or in recovery, and until that ends its groups can spare no other voter.
 func (s *diskScene) replicas() []string {
 	s.t.Helper()
+	s.AwaitRecovery()
 	s.awaitStatus("to be healthy", func(status client.Status) bool { return status.Health == "ok" })
 	var ns client.Namespace
 	harness.Eventually(s.t, "three replicas", func() (err error) {
