@@ -18,7 +18,7 @@ import (
 
 // receiveSnapshot gathers the rows in files while the replica goes on as it was, and then installs them.
 // It need not ask whether the sender still leads: applied rows are committed, whoever sends them.
-func (h *Host) receiveSnapshot(_ context.Context, from transport.Peer, encoded []byte, body io.Reader, _ io.Writer) error {
+func (h *Host) receiveSnapshot(ctx context.Context, from transport.Peer, encoded []byte, body io.Reader, _ io.Writer) error {
 	header := &consensuspb.SnapshotHeader{}
 	if header.UnmarshalVT(encoded) != nil || header.Format != wireFormat || header.Applied == nil || ReplicaID(header.From).Peer() != from {
 		return errs.New(errs.Invalid, "the snapshot's header is not understood")
@@ -63,7 +63,7 @@ func (h *Host) receiveSnapshot(_ context.Context, from transport.Peer, encoded [
 	}
 	h.saveStarts()
 	h.config.Log.Info("a snapshot has arrived", "group", header.Group, "index", header.Applied.Index, "chunks", chunks)
-	return h.install(header, rows)
+	return h.install(ctx, header, rows)
 }
 
 // behind returns the replica that the snapshot is for, or nil with no error if that has no need of it.
@@ -121,7 +121,7 @@ func (in *importer) next() (last bool, err error) {
 
 // install stops the replica, notes the snapshot in the log, replaces the rows, and starts the replica as if
 // after a crash. A real crash between any two of these steps therefore takes no other path.
-func (h *Host) install(header *consensuspb.SnapshotHeader, rows *tables.Import) error {
+func (h *Host) install(ctx context.Context, header *consensuspb.SnapshotHeader, rows *tables.Import) error {
 	defer h.lock(header.Group)()
 	r, err := h.behind(header)
 	if r == nil {
@@ -134,7 +134,7 @@ func (h *Host) install(header *consensuspb.SnapshotHeader, rows *tables.Import) 
 			return false
 		})
 		if err == nil {
-			err = rows.Commit()
+			err = rows.Commit(ctx)
 		}
 	}
 	return errors.Join(err, h.start(header.Group, false))

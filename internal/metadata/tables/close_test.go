@@ -77,7 +77,7 @@ func commitRow(db *DB, group uint64, bytes int) error {
 func importRow(db *DB) error {
 	im := db.Import(1)
 	defer im.Close()
-	return errors.Join(im.Put([]byte("a"), row("imported")), im.Commit())
+	return errors.Join(im.Put([]byte("a"), row("imported")), im.Commit(context.Background()))
 }
 
 // A waiter is a call that waits for a write-back, in the named function.

@@ -21,7 +21,7 @@ func TestTheTablesWaitOutALackOfFileDescriptors(t *testing.T) {
 		"an import": func(db *DB) error {
 			im := db.Import(2)
 			defer im.Close()
-			return errors.Join(im.Put([]byte("a"), row("2")), im.Commit())
+			return errors.Join(im.Put([]byte("a"), row("2")), im.Commit(t.Context()))
 		},
 		"a new manifest": func(db *DB) error {
 			f, err := db.disk.Create(db.disk.PathJoin(db.dir, "marker.test"), vfs.WriteCategoryUnspecified)
@@ -33,7 +33,7 @@ func TestTheTablesWaitOutALackOfFileDescriptors(t *testing.T) {
 			db := open(t, Options{FS: disk})
 			im := db.Import(1)
 			defer im.Close()
-			must(t, errors.Join(im.Put([]byte("a"), row("1")), im.Commit()))
+			must(t, errors.Join(im.Put([]byte("a"), row("1")), im.Commit(t.Context())))
 			disk.Out.Store(true)
 			done := make(chan error, 1)
 			go func() { done <- use(db) }()

@@ -28,7 +28,7 @@ func TestTablesOpenAgainAfterAnImportWhoseManifestDidNotSync(t *testing.T) {
 	})
 	im := db.Import(1)
 	must(t, im.Put([]byte("a"), row("new")))
-	if im.Commit() == nil {
+	if im.Commit(t.Context()) == nil {
 		t.Fatal("the import was believed")
 	}
 	im.Close()

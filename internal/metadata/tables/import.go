@@ -42,8 +42,8 @@ func (im *Import) PutRaw(key, value []byte) error {
 }
 
 // Commit replaces the group's rows, durably. After a crash they are all old or all new.
-// No batch of the group may be open.
-func (im *Import) Commit() error {
+// No batch of the group may be open. It may have to flush first, which on a full or failing disk lasts until ctx ends.
+func (im *Import) Commit(ctx context.Context) error {
 	db := im.db
 	if err := im.files.end(); err != nil {
 		return err
@@ -54,7 +54,7 @@ func (im *Import) Commit() error {
 	defer db.users.Done()
 	// The old rows must not go back in time if the import fails, nor for a view that is made meanwhile.
 	if db.groupOf(im.group).hasChanges() {
-		if err := db.writer.flush(context.Background()); err != nil {
+		if err := db.writer.flush(ctx); err != nil {
 			return err
 		}
 	}

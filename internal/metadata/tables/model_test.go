@@ -163,7 +163,7 @@ func (h *history) restore(t *testing.T, db *DB, group uint64, random *rand.Rand)
 	for _, key := range m.keys(nil, []byte{endOfKeys}) {
 		must(t, im.Put([]byte(key), row(m[key])))
 	}
-	must(t, im.Commit())
+	must(t, im.Commit(t.Context()))
 	h.flushed = h.newest()
 }
 

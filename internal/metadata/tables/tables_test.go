@@ -55,7 +55,7 @@ func replace(t *testing.T, db *DB, group uint64, pairs ...string) {
 		key, value, _ := strings.Cut(pair, "=")
 		must(t, im.Put([]byte(key), row(value)))
 	}
-	must(t, im.Commit())
+	must(t, im.Commit(t.Context()))
 }
 
 func list(r *Reader) string {
