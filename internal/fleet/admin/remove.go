@@ -103,6 +103,10 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, node *clusterpb.N
 	why.addIfAny("these groups have no majority on the nodes that answer, and may never have one again", stalled)
 	if node.Store {
 		held := census{suspects: suspects(m, func(node uint32) bool { return !t.answered[node] }), holder: node.Id, fresh: true}
+		// A root that waits for this very node takes back no mark. Those that answer are asked for their shards below.
+		for _, store := range held.suspects {
+			store.Down = !t.answered[store.Node] || m.Node(store.Node).GetStoreDead()
+		}
 		for _, c := range f.countAll(ctx, orderPatience, m, held) {
 			lost = appendIf(c.answer.HeldLost > 0, lost, fmt.Sprintf("up to %d of %s", c.answer.HeldLost, c.ns.Name))
 			// A group that waits for the node cannot count until it is removed.
