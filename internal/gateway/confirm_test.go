@@ -343,11 +343,13 @@ func TestACommitOfManyPagesIsHeldUpOnlyByALossOfItsOwn(t *testing.T) {
 	r.removeCopies(stranger)
 	// Under the race detector a commit of this size can outlast the gateway's wait. It is then sent again, as a client would.
 	copyTo := func(folder string) (err error) {
-		for range 5 {
+		for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 			_, err = r.publish(Destination{}, &varvepb.CommitOptions{IdempotencyKey: folder}, &pb.Change{Change: copyOf("old/", folder, false)}, nil)
-			if !errs.Is(err, errs.Unknown) {
+			// A refusal by the stores names a path, and is an answer.
+			if e := errs.From(err, errs.Invalid); err == nil || len(e.Paths) > 0 || !slices.Contains([]string{errs.Unknown, errs.Unavailable, errs.Overloaded}, e.Code) {
 				break
 			}
+			t.Log(folder, err)
 		}
 		return err
 	}

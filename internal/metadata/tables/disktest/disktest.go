@@ -2,7 +2,9 @@
 package disktest
 
 import (
+	"io"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -29,6 +31,8 @@ type Hook func(op Op, path string) error
 type FS struct {
 	*vfs.MemFS
 	hook atomic.Pointer[Hook]
+	// MemFS.Link and Lock take its lock twice, and would deadlock with a CrashClone that came in between.
+	nested sync.Mutex
 }
 
 // New returns an empty disk.
@@ -47,6 +51,8 @@ func Full(op Op, _ string) error {
 
 // PowerLoss returns a copy with all that was synced, and that share of the pages and names that were not.
 func (fs *FS) PowerLoss(unsyncedPercent int, seed uint64) *FS {
+	fs.nested.Lock()
+	defer fs.nested.Unlock()
 	return &FS{MemFS: fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(seed, 0))})}
 }
 
@@ -83,6 +89,20 @@ func (fs *FS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options
 func (fs *FS) OpenDir(path string) (vfs.File, error) {
 	f, err := fs.MemFS.OpenDir(path)
 	return fs.wrap(path, f, err)
+}
+
+// Link implements vfs.FS.
+func (fs *FS) Link(from, to string) error {
+	fs.nested.Lock()
+	defer fs.nested.Unlock()
+	return fs.MemFS.Link(from, to)
+}
+
+// Lock implements vfs.FS.
+func (fs *FS) Lock(path string) (io.Closer, error) {
+	fs.nested.Lock()
+	defer fs.nested.Unlock()
+	return fs.MemFS.Lock(path)
 }
 
 // Rename implements vfs.FS.
