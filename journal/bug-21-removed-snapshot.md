@@ -19,6 +19,9 @@ The pair receives the same messages in both, none, and so gives the same answer 
 node stops it, or a removed snapshot reads there. Leases only choose the first after a delay. Citations exist to outlast outages, so the third stays. What is served is always what the snapshot held, since its name is never given again.
 The same goes for a deleted namespace's versions where bug 20's rule allows them, and for a cut that happens to part all seven nodes that look from the leader.
 
+**Seen under load.** The promise check met this remainder once (P28, seed 3202, `clone_paused`). The gateway's node held a follower, had been cut off for 2 s when the removal was acknowledged, and then reached only the paused original of a copied node.
+It waited its 4 s for a leader, found none, and took its own replica's word. No majority vouched: the original had begun recovery 1.2 s before the answer, and the third replica was beyond the cut. The check still reports this as a breach.
+
 **The tests.** `TestAMajorityVouchesFor…`, `TestAReplicaThatIsBehindVouches…`, `TestARemovedSnapshotIsGoneInAnOutage…`, `TestALaneOfCalls…`,
 `TestARemovedSnapshotIsGoneAtAFollowerThatIsCutOffFromItsFellows`. `TestASnapshotReadsAtAReplicaThatReachesNobody` marks what remains as an expected failure.
 
