@@ -162,6 +162,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug C6. `varve dev` gave up on a founding that had succeeded](bug-c6-slow-founding.md)
 - [Bug C7. The checker took a namespace to have no replicas](bug-c7-checker-trusts-a-creation.md)
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
+- [Bug. The checker took a whole group for one of two voters](bug-new-checker-took-a-whole-group-for-two.md)
 - [Bug. Collection crept on a slow log](bug-new-collection-creeps-on-a-slow-log.md)
 - [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
 - [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
@@ -171,6 +172,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A voter gave up its replicas beside one that had just died](bug-new-given-up-beside-a-dead-voter.md)
 - [Bug. A large move on a branch stays half done](bug-new-half-a-move-on-a-branch.md)
 - [Bug. A merge was held up for a path that it left alone](bug-new-held-up-for-a-path-that-yields.md)
+- [Bug. The root waited for ever for a node that came back as it was before it joined](bug-new-image-from-before-the-join.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
 - [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
 - [Every mark made every namespace scan all its packs](bug-new-marks-and-scans.md)
@@ -180,6 +182,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [A snapshot can be outrun for ever (open)](bug-new-outrun-snapshot.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
+- [Bug. A loss of power deadlocked the tests' disk](bug-new-power-loss-deadlocks-a-test-disk.md)
 - [New bug. Python loses writes in a transaction, or commits a part of one](bug-new-python-transactions.md)
 - [Bug. A raise of protection ended for good while stores were written off](bug-new-raise-ends-beside-written-off-stores.md)
 - [Bug. A copy of some hundreds of small files was refused on disks that seek](bug-new-read-back-on-seeking-disks.md)
@@ -190,6 +193,8 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. An SDK's retry of an S3 write undoes another's write](bug-new-s3-repeated-put.md)
 - [New bug. Five small wrong answers at the S3 door](bug-new-s3-small-wrong-answers.md)
 - [Simulation seed 120: a group that never elects again](bug-new-seed-120.md)
+- [Bug. A seed did not replay on a machine with fewer cores](bug-new-seed-replays-only-on-as-many-cores.md)
+- [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)
 - [Syncs of over 8 s defeated every election](bug-new-slow-votes.md)
 - [Bug. `theirs` deletes a file whose move it leaves out](bug-new-theirs-loses-a-move.md)
 - [Bug. Two tests that failed on a crowded machine](bug-new-two-tests-on-a-crowded-machine.md)
