@@ -177,15 +177,18 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
 - [Every mark made every namespace scan all its packs](bug-new-marks-and-scans.md)
 - [New bug. Nodes that could not dial took a led group for an outage](bug-new-no-dials.md)
+- [Bug. A node whose whole disk fails reads can end by itself](bug-new-node-ends-on-failing-reads.md)
 - [Bug. A build took an older one's folders and clusters for its own](bug-new-older-builds.md)
 - [Bug. A revoked key made itself a new one](bug-new-orders-of-revoked-keys.md)
 - [A snapshot can be outrun for ever (open)](bug-new-outrun-snapshot.md)
+- [Bug. The test of overload did not overload a quiet machine](bug-new-overload-test-on-a-quiet-machine.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
 - [Bug. A loss of power deadlocked the tests' disk](bug-new-power-loss-deadlocks-a-test-disk.md)
 - [New bug. Python loses writes in a transaction, or commits a part of one](bug-new-python-transactions.md)
 - [Bug. A raise of protection ended for good while stores were written off](bug-new-raise-ends-beside-written-off-stores.md)
 - [Bug. A copy of some hundreds of small files was refused on disks that seek](bug-new-read-back-on-seeking-disks.md)
+- [Bug. `node rm` was refused for ever, by marks that the root could not take back](bug-new-removal-refused-by-old-marks.md)
 - [New bug. A copy of an object onto itself undoes a PUT](bug-new-s3-copy-undoes-a-write.md)
 - [New bug. An S3 listing mixes two versions](bug-new-s3-listing-mixes-versions.md)
 - [New bug. A presigned URL opens more than was signed](bug-new-s3-presigned-urls.md)
@@ -196,6 +199,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A seed did not replay on a machine with fewer cores](bug-new-seed-replays-only-on-as-many-cores.md)
 - [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)
 - [Syncs of over 8 s defeated every election](bug-new-slow-votes.md)
+- [Bug. A node that could not flush never stopped, if a snapshot had arrived](bug-new-stop-hangs-on-a-snapshot.md)
 - [Bug. `theirs` deletes a file whose move it leaves out](bug-new-theirs-loses-a-move.md)
 - [Bug. Two tests that failed on a crowded machine](bug-new-two-tests-on-a-crowded-machine.md)
 - [New bug. One bad sector in `formats` or `identity` kept a node from starting](bug-new-unreadable-small-records.md)

@@ -13,3 +13,6 @@ A move needed no change: the replica that leaves is erased only once those that 
 **Test.** `TestAnEmptyDiskIsNotAdmittedBesideADeadVoterThatIsNotMarkedDown`. Without the fix the disk is admitted.
 
 **Cost.** A fresh read of the root and a round of calls for each such join, which takes a second if a voter is silent. The call is of a new kind, and a node of an older build counts as silent.
+
+**A test that relied on the bug.** `TestAWipedReplicaAndAStaleOneDoNotMakeAMajority` stopped the only voter that had the last commit, and waited for an emptied disk to be admitted before that voter was marked down.
+It now requires that the disk is turned away, and is admitted once the voter is back. Its faults, and what it asks of every gateway meanwhile, are as they were.

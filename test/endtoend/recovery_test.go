@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -136,7 +137,14 @@ func TestAWipedReplicaAndAStaleOneDoNotMakeAMajority(t *testing.T) {
 	cluster.Kill(wiped)
 	cluster.Wipe(wiped)
 	cluster.Restart(stale, wiped)
-	cluster.AwaitMap()
+	// The old disk may be all that the group has left, so the empty one must wait for the keeper.
+	harness.Eventually(t, "the empty disk to be turned away, and the stale node to serve", func() error {
+		if !strings.Contains(cluster.Log(wiped), "would lose its majority for good") {
+			return errors.New("it has not asked yet")
+		}
+		_, err := cluster.Client(stale).Status(t.Context())
+		return err
+	})
 
 	var tries sync.WaitGroup
 	for _, gateway := range cluster.Running() {
@@ -155,6 +163,7 @@ func TestAWipedReplicaAndAStaleOneDoNotMakeAMajority(t *testing.T) {
 	tries.Wait()
 
 	cluster.Restart(keeper)
+	cluster.AwaitMap()
 	scene.AwaitServing(t, c, ns.Name)
 	scene.WantTree(t, c, ns.Name, 2, "a")
 	for _, gateway := range cluster.Names() {

@@ -68,7 +68,7 @@ func (u *surge) abandon(path string) error {
 }
 
 // The brief's third failure, to scale: the cap is 64 MiB, and the gateway lets a queue stand for 2 ms where it would for 30.
-// So 300 jobs are too many on any machine.
+// Even so, a line is long only once a tenth of a second's commits wait in it. So the 300 jobs are joined by more, until they are too many for this machine.
 func TestAHotNamespaceIsRefusedEarlyAndSlowsOnlyItself(t *testing.T) {
 	const limit = 64 * mib
 	s := scene.New(t, 4, client.Settings{MaxStagedBytes: limit}, "--queue-delay", "2ms")
@@ -97,10 +97,19 @@ func TestAHotNamespaceIsRefusedEarlyAndSlowsOnlyItself(t *testing.T) {
 			if staged := s.Show().StagedBytes; staged > limit {
 				t.Fatalf("%d bytes are staged", staged)
 			}
-			return unless(reached(), "%d commits so far", u.committed.Load())
+			return unless(reached(), "%d commits so far, %v refused for the queue and %v for staging", u.committed.Load(), refusals(s, "commit_queue"), refusals(s, "staging"))
 		})
 	}
-	await("refusals of both kinds", func() bool { return refusals(s, "commit_queue") > 100 && refusals(s, "staging") > 8 })
+	waves, lastWave := 1, time.Now()
+	await("refusals of both kinds", func() bool {
+		queued := refusals(s, "commit_queue")
+		if queued <= 100 && waves < 10 && time.Since(lastWave) > 5*time.Second {
+			folder := fmt.Sprint("wave", waves, "/")
+			u.run(ctx, t, 300, func(path string) error { return u.commit(folder + path) })
+			waves, lastWave = waves+1, time.Now()
+		}
+		return queued > 100 && refusals(s, "staging") > 8
+	})
 	before := u.committed.Load()
 	await("commits to go on beside the full staging", func() bool { return u.committed.Load() > before+1000 })
 	stop()
