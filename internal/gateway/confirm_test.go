@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -342,11 +343,13 @@ func TestACommitOfManyPagesIsHeldUpOnlyByALossOfItsOwn(t *testing.T) {
 	r.put(Destination{}, "stranger", stranger)
 	r.removeCopies(stranger)
 	// Under the race detector a commit of this size can outlast the gateway's wait. It is then sent again, as a client would.
+	build, _ := debug.ReadBuildInfo()
+	slowed := slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	copyTo := func(folder string) (err error) {
 		for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 			_, err = r.publish(Destination{}, &varvepb.CommitOptions{IdempotencyKey: folder}, &pb.Change{Change: copyOf("old/", folder, false)}, nil)
 			// A refusal by the stores names a path, and is an answer.
-			if e := errs.From(err, errs.Invalid); err == nil || len(e.Paths) > 0 || !slices.Contains([]string{errs.Unknown, errs.Unavailable, errs.Overloaded}, e.Code) {
+			if e := errs.From(err, errs.Invalid); err == nil || !slowed || len(e.Paths) > 0 || !slices.Contains([]string{errs.Unknown, errs.Unavailable, errs.Overloaded}, e.Code) {
 				break
 			}
 			t.Log(folder, err)
