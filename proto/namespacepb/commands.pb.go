@@ -2039,7 +2039,9 @@ type Result struct {
 	// For Repair: why each replacement was not made, or "" if it was.
 	RefusedReplacements []string `protobuf:"bytes,8,rep,name=refused_replacements,json=refusedReplacements,proto3" json:"refused_replacements,omitempty"`
 	// For Batch: one for each command that was tried. The rest did not fit in the entry's work.
-	Results       []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
+	// For Swap: some block has stayed where it was, since only its old pack survives the loss of a zone.
+	HeldBack      bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2156,6 +2158,13 @@ func (x *Result) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *Result) GetHeldBack() bool {
+	if x != nil {
+		return x.HeldBack
+	}
+	return false
 }
 
 type Refusal struct {
@@ -2581,7 +2590,9 @@ type ListHeld struct {
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	From  []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// Unless it is 0, the answer has instead those that the replica's log names after this index, committed or not.
-	LoggedAfter   uint64 `protobuf:"varint,130,opt,name=logged_after,json=loggedAfter,proto3" json:"logged_after,omitempty"`
+	LoggedAfter uint64 `protobuf:"varint,130,opt,name=logged_after,json=loggedAfter,proto3" json:"logged_after,omitempty"`
+	// Those on these nodes are listed too, unless `logged_after` is set.
+	MoreNodes     []uint32 `protobuf:"varint,175,rep,packed,name=more_nodes,json=moreNodes,proto3" json:"more_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2637,13 +2648,22 @@ func (x *ListHeld) GetLoggedAfter() uint64 {
 	return 0
 }
 
+func (x *ListHeld) GetMoreNodes() []uint32 {
+	if x != nil {
+		return x.MoreNodes
+	}
+	return nil
+}
+
 type Held struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These are without their blocks.
 	Packs []*blockpb.Pack `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
 	Next  []byte          `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How far the replica that answered had applied its log.
-	Applied       uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The fallbacks that have such a shard and a living block. They follow the last pack, so none that becomes one is missed.
+	Fallbacks     *Fallbacks `protobuf:"bytes,175,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2699,6 +2719,13 @@ func (x *Held) GetApplied() uint64 {
 	return 0
 }
 
+func (x *Held) GetFallbacks() *Fallbacks {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return nil
+}
+
 // Locate finds a file, and the places of the blocks that cover a range of it, or of the first of them.
 type Locate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2708,8 +2735,10 @@ type Locate struct {
 	// The range is the file's last `length` bytes.
 	FromEnd bool `protobuf:"varint,4,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
 	// If set, the file must have this etag.
-	Etag          string `protobuf:"bytes,5,opt,name=etag,proto3" json:"etag,omitempty"`
-	Detail        Detail `protobuf:"varint,15,opt,name=detail,proto3,enum=varve.namespace.Detail" json:"detail,omitempty"`
+	Etag   string `protobuf:"bytes,5,opt,name=etag,proto3" json:"etag,omitempty"`
+	Detail Detail `protobuf:"varint,15,opt,name=detail,proto3,enum=varve.namespace.Detail" json:"detail,omitempty"`
+	// Also find where fallbacks have the first of those blocks. That takes a pass over them all.
+	Fallbacks     bool `protobuf:"varint,175,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2784,6 +2813,13 @@ func (x *Locate) GetDetail() Detail {
 		return x.Detail
 	}
 	return Detail_DETAIL_FILE
+}
+
+func (x *Locate) GetFallbacks() bool {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return false
 }
 
 type List struct {
@@ -3577,6 +3613,7 @@ type Weak struct {
 	// Where to go on. Absent at the end.
 	Next          *PackOffset       `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	RaisedIndex   uint64            `protobuf:"varint,3,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
+	TroubleIndex  uint64            `protobuf:"varint,175,opt,name=trouble_index,json=troubleIndex,proto3" json:"trouble_index,omitempty"`
 	Settings      *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3629,6 +3666,13 @@ func (x *Weak) GetNext() *PackOffset {
 func (x *Weak) GetRaisedIndex() uint64 {
 	if x != nil {
 		return x.RaisedIndex
+	}
+	return 0
+}
+
+func (x *Weak) GetTroubleIndex() uint64 {
+	if x != nil {
+		return x.TroubleIndex
 	}
 	return 0
 }
@@ -4328,7 +4372,7 @@ type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every node that is down or has had an earlier incarnation, or is to be taken as down.
 	Stores []*Store `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	// Also count the packs that have a shard on this node.
+	// Also count the packs that have a shard on this node, and the fallbacks of living blocks that have.
 	Holder uint32 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Also count the packs that depend on stores which have crashed. `stores` then has all that ever did.
 	DoubtCrashed  bool `protobuf:"varint,4,opt,name=doubt_crashed,json=doubtCrashed,proto3" json:"doubt_crashed,omitempty"`
@@ -4660,8 +4704,10 @@ type Located struct {
 	// The namespace lets versions expire.
 	Expires bool `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"`
 	// As far as the Detail asked for them.
-	Object        *Object          `protobuf:"bytes,14,opt,name=object,proto3" json:"object,omitempty"`
-	Blocks        []*blockpb.Block `protobuf:"bytes,15,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Object *Object          `protobuf:"bytes,14,opt,name=object,proto3" json:"object,omitempty"`
+	Blocks []*blockpb.Block `protobuf:"bytes,15,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// If they were asked for: the other places of the first block.
+	Fallbacks     []*blockpb.Place `protobuf:"bytes,175,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4755,6 +4801,13 @@ func (x *Located) GetObject() *Object {
 func (x *Located) GetBlocks() []*blockpb.Block {
 	if x != nil {
 		return x.Blocks
+	}
+	return nil
+}
+
+func (x *Located) GetFallbacks() []*blockpb.Place {
+	if x != nil {
+		return x.Fallbacks
 	}
 	return nil
 }
@@ -5153,7 +5206,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xf9\x03\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\x97\x04\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -5167,7 +5220,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12/\n" +
 	"\x06header\x18\x05 \x01(\v2\x17.varve.namespace.HeaderR\x06header\x121\n" +
 	"\x14refused_replacements\x18\b \x03(\tR\x13refusedReplacements\x121\n" +
-	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\"G\n" +
+	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\x12\x1c\n" +
+	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xef\b\n" +
@@ -5194,22 +5248,26 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploads\x128\n" +
 	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeld\x12J\n" +
 	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferencesB\x04\n" +
-	"\x02op\"V\n" +
+	"\x02op\"v\n" +
 	"\bListHeld\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\"\n" +
-	"\flogged_after\x18\x82\x01 \x01(\x04R\vloggedAfter\"]\n" +
+	"\flogged_after\x18\x82\x01 \x01(\x04R\vloggedAfter\x12\x1e\n" +
+	"\n" +
+	"more_nodes\x18\xaf\x01 \x03(\rR\tmoreNodes\"\x98\x01\n" +
 	"\x04Held\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\"\xac\x01\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x129\n" +
+	"\tfallbacks\x18\xaf\x01 \x01(\v2\x1a.varve.namespace.FallbacksR\tfallbacks\"\xcb\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x19\n" +
 	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x12\n" +
 	"\x04etag\x18\x05 \x01(\tR\x04etag\x12/\n" +
-	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\"\x9a\x01\n" +
+	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\x12\x1d\n" +
+	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\"\x9a\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
@@ -5294,11 +5352,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"PackOffset\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xb6\x01\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xdc\x01\n" +
 	"\x04Weak\x12*\n" +
 	"\aschemes\x18\x01 \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12/\n" +
 	"\x04next\x18\x02 \x01(\v2\x1b.varve.namespace.PackOffsetR\x04next\x12!\n" +
-	"\fraised_index\x18\x03 \x01(\x04R\vraisedIndex\x12.\n" +
+	"\fraised_index\x18\x03 \x01(\x04R\vraisedIndex\x12$\n" +
+	"\rtrouble_index\x18\xaf\x01 \x01(\x04R\ftroubleIndex\x12.\n" +
 	"\bsettings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\bsettings\"\x82\x02\n" +
 	"\tRecodable\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x1b\n" +
@@ -5400,7 +5459,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06voters\x18, \x03(\x06R\x06voters\x12;\n" +
 	"\n" +
 	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
-	"references\"\xb5\x02\n" +
+	"references\"\xe8\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5410,7 +5469,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rplaces_offset\x18\x06 \x01(\x04R\fplacesOffset\x12\x18\n" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
-	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x97\x05\n" +
+	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x121\n" +
+	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\"\x97\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -5629,67 +5689,69 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	30,  // 72: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
 	37,  // 73: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
 	64,  // 74: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	84,  // 75: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	72,  // 76: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 77: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	19,  // 78: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	62,  // 79: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	69,  // 80: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	64,  // 81: varve.namespace.References.packs:type_name -> varve.block.Pack
-	19,  // 82: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	69,  // 83: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	69,  // 84: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	45,  // 85: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	43,  // 86: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	59,  // 87: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	64,  // 88: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	63,  // 89: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	69,  // 90: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	79,  // 91: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	43,  // 92: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	63,  // 93: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	69,  // 94: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	69,  // 95: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	63,  // 96: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	49,  // 97: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	60,  // 98: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	64,  // 99: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	61,  // 100: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	51,  // 101: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	75,  // 102: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	66,  // 103: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	57,  // 104: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	85,  // 105: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	86,  // 106: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	87,  // 107: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	58,  // 108: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	88,  // 109: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	89,  // 110: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	90,  // 111: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 112: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	42,  // 113: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	91,  // 114: varve.namespace.Answer.places:type_name -> varve.block.Place
-	48,  // 115: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	52,  // 116: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	92,  // 117: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	46,  // 118: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	93,  // 119: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	44,  // 120: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	31,  // 121: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	38,  // 122: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	94,  // 123: varve.namespace.Located.file:type_name -> varve.v1.File
-	91,  // 124: varve.namespace.Located.places:type_name -> varve.block.Place
-	73,  // 125: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	72,  // 126: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	79,  // 127: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	63,  // 128: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	79,  // 129: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	91,  // 130: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	42,  // 75: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	84,  // 76: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	72,  // 77: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 78: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	19,  // 79: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	62,  // 80: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	69,  // 81: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	64,  // 82: varve.namespace.References.packs:type_name -> varve.block.Pack
+	19,  // 83: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	69,  // 84: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	69,  // 85: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	45,  // 86: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	43,  // 87: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	59,  // 88: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	64,  // 89: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	63,  // 90: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	69,  // 91: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	79,  // 92: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	43,  // 93: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	63,  // 94: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	69,  // 95: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	69,  // 96: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	63,  // 97: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	49,  // 98: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	60,  // 99: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	64,  // 100: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	61,  // 101: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	51,  // 102: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	75,  // 103: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	66,  // 104: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	57,  // 105: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	85,  // 106: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	86,  // 107: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	87,  // 108: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	58,  // 109: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	88,  // 110: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	89,  // 111: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	90,  // 112: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 113: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	42,  // 114: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	91,  // 115: varve.namespace.Answer.places:type_name -> varve.block.Place
+	48,  // 116: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	52,  // 117: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	92,  // 118: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	46,  // 119: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	93,  // 120: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	44,  // 121: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	31,  // 122: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	38,  // 123: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	94,  // 124: varve.namespace.Located.file:type_name -> varve.v1.File
+	91,  // 125: varve.namespace.Located.places:type_name -> varve.block.Place
+	73,  // 126: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	72,  // 127: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	91,  // 128: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	79,  // 129: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	63,  // 130: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	79,  // 131: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	91,  // 132: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	133, // [133:133] is the sub-list for method output_type
+	133, // [133:133] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

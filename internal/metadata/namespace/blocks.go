@@ -220,15 +220,19 @@ func (s step) swap(swap *pb.Swap) *pb.Result {
 		return refused
 	}
 	s.blocks.expect(s.rows, swap.GetPacks())
+	result := &pb.Result{}
 	for _, pack := range swap.GetPacks() {
 		s.enter(pack, func(b *blockpb.Block, old *blockpb.Pack) bool {
-			return old != nil && samePack(old.Id, from[b]) && old.Scheme.Parity <= pack.Scheme.Parity &&
-				s.blocks.get(s.rows, b.Sha256).Size == b.Size && !s.stores.exposes(old.Scheme, pack.Scheme)
+			moves := old != nil && samePack(old.Id, from[b]) && old.Scheme.Parity <= pack.Scheme.Parity && s.blocks.get(s.rows, b.Sha256).Size == b.Size
+			if moves && s.stores.exposes(old.Scheme, pack.Scheme) {
+				moves, result.HeldBack = false, true
+			}
+			return moves
 		}, func(old *pb.Pack) bool { return old.RecodableMs != 0 })
 		s.noteWeak(pack)
 	}
 	s.resumeStagedCommit(swap.From...)
-	return &pb.Result{}
+	return result
 }
 
 // resumeStagedCommit follows work on some packs. If a commit waits for one of them that is progress, and

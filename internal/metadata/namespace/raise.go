@@ -43,7 +43,12 @@ func stronger(settings *varvepb.Settings, stores *stores, row *pb.Pack, blockByt
 func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	stores, from := loadStores(s.rows), s.Weak
 	allBack := stores.withNoneWrittenOff()
-	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex}
+	heldUp := func(row *pb.Pack) bool {
+		return slices.ContainsFunc([]uint32{1, block.MaxBytes}, func(bytes uint32) bool {
+			return stronger(h.Settings, &stores, row, bytes) == nil && stronger(h.Settings, &allBack, row, bytes) != nil
+		})
+	}
+	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, TroubleIndex: h.TroubleIndex}
 	packs := s.rows.Scan(packKey(from.Pack), tables.After(tableKey(tablePacks)))
 	defer packs.Close()
 	for ; packs.Valid() && found.Next == nil; packs.Next() {
@@ -52,12 +57,9 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 			start.Offset = from.Offset
 		}
 		schemeFor := func(bytes uint32) *block.Scheme { return stronger(h.Settings, &stores, row, bytes) }
-		heldUp := func(bytes uint32) bool {
-			return schemeFor(bytes) == nil && stronger(h.Settings, &allBack, row, bytes) != nil
-		}
-		waits := heldUp(1) || heldUp(block.MaxBytes)
+		waits := heldUp(row)
 		if waits && len(s.places) == 0 {
-			return nil, errs.New(errs.Unavailable, "stronger packs would not survive a zone until the stores that are written off have come back or been replaced")
+			return nil, errWrittenOff()
 		}
 		if waits || s.rows.Work() > maxPageWork {
 			found.Next = start
@@ -65,7 +67,21 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 			found.Next = s.addWeak(found, row, start, schemeFor)
 		}
 	}
+	// Compaction may have taken such a pack's blocks to where the pass has been, and noteWeak does not see them as weak.
+	if found.Next == nil && slices.ContainsFunc(storedSchemes(s.rows), func(scheme *block.Scheme) bool {
+		pack := &blockpb.Pack{Scheme: scheme}
+		return heldUp(&pb.Pack{Pack: pack}) || heldUp(&pb.Pack{Pack: pack, RecodableMs: 1})
+	}) {
+		if len(s.places) == 0 {
+			return nil, errWrittenOff()
+		}
+		found.Next = &pb.PackOffset{Pack: &blockpb.PackId{Lease: never}}
+	}
 	return found, nil
+}
+
+func errWrittenOff() *errs.Error {
+	return errs.New(errs.Unavailable, "stronger packs would not survive a zone until the stores that are written off have come back or been replaced")
 }
 
 // withNoneWrittenOff is for asking what would be if those stores came back.

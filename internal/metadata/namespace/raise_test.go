@@ -54,3 +54,23 @@ func TestARaiseWaitsForTheZonesThatAreWrittenOff(t *testing.T) {
 		t.Fatalf("with the zones leaving for good, the survey finds %v", answer)
 	}
 }
+
+// Compaction's lease may be older than the packs that it rewrites, so its own may lie where the pass has been.
+func TestARaiseWaitsAlsoForAWeakPackThatLiesBehindThePass(t *testing.T) {
+	b, change := newRig(t), put("a", "x")
+	early := b.lease
+	b.lease = b.openLease()
+	b.commit(change)
+	b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{Protection: new(block.Erasure)}}})
+	for _, node := range []uint32{3, 4, 7, 8, 11, 12} {
+		b.news(node, writeOff)
+	}
+	old, began := b.packOf("a"), b.machine.header.RaisedIndex
+	b.lease = early
+	swap := &pb.Swap{Packs: []*blockpb.Pack{b.pack(change.Blocks, 1, 2, 5)}, From: []*blockpb.PackId{old.Id}}
+	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_Swap{Swap: swap}}).Error, "")
+	answer := b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{Pack: old.Id}}}})
+	if answer.Error.GetCode() != errs.Unavailable && b.machine.header.RaisedIndex == began {
+		t.Fatalf("a pass could end while the block has three copies: %v", answer)
+	}
+}

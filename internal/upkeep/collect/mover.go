@@ -55,6 +55,8 @@ type load struct {
 	pack    *blockpb.Pack
 	unread  []*blockpb.Place
 	swapped bool
+	// heldBack says that its swap has left some block where it was, for the sake of a zone.
+	heldBack bool
 }
 
 // move takes blocks, each pack's together and in order, to new packs of the schemes that they have. It returns the
@@ -180,7 +182,7 @@ func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load
 		return result.Error
 	}
 	for _, l := range written {
-		l.swapped = true
+		l.swapped, l.heldBack = true, result.HeldBack
 		m.movedBytes.Add(uint64(l.pack.Size))
 	}
 	return nil

@@ -17,8 +17,8 @@ const raisingBytes = 32 << 20
 // starts again, and soon steps over those that are done.
 type raising struct {
 	next *pb.PackOffset // nil between passes
-	// index is the namespace's RaisedIndex at the start of the pass.
-	index uint64
+	// These are the namespace's RaisedIndex and TroubleIndex at the start of the pass.
+	index, troubleIndex uint64
 	// unread counts the blocks that the pass had to leave as they were.
 	unread int
 }
@@ -41,7 +41,7 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 		return outcome{}, err
 	}
 	if pass.next == nil {
-		*pass = raising{index: answer.Weak.GetRaisedIndex()}
+		*pass = raising{index: answer.Weak.GetRaisedIndex(), troubleIndex: answer.Weak.GetTroubleIndex()}
 	}
 	unread, err := r.moveWeak(ctx, ns, answer)
 	if err != nil {
@@ -52,6 +52,10 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 	}
 	if pass.unread > 0 {
 		return outcome{}, errs.New(errs.Unavailable, "%d blocks of namespace %s cannot be read", pass.unread, ns.Name)
+	}
+	// Stores have come or gone. While they were written off, compaction may have moved weak blocks to where the pass had been.
+	if answer.Weak.GetTroubleIndex() != pass.troubleIndex {
+		return outcome{}, nil
 	}
 	// Doubt does no harm: at worst there is another pass.
 	_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: pass.index}}}, new(meta.Doubt))
@@ -69,7 +73,9 @@ func (r *rewriter) moveWeak(ctx context.Context, ns *clusterpb.Namespace, answer
 	}
 	err = r.mover.carry(ctx, ns, loads)
 	for _, l := range loads {
-		unread += len(l.unread)
+		if unread += len(l.unread); l.heldBack && err == nil {
+			err = errs.New(errs.Unavailable, "the stores have changed since the survey, and stronger packs would not survive a zone")
+		}
 	}
 	return unread, err
 }

@@ -2,6 +2,7 @@ package collect
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
@@ -62,6 +63,11 @@ func must(t testing.TB, err error) {
 func newRig(t *testing.T) *rig { return newRigFounded(t, membership.FoundRoot) }
 
 func newRigFounded(t *testing.T, found func(*consensus.Host, *membershippb.Identity) error) *rig {
+	return newRigZoned(t, found, nil)
+}
+
+// newRigZoned puts each node that has no zone given in one of its own.
+func newRigZoned(t *testing.T, found func(*consensus.Host, *membershippb.Identity) error, zones map[uint32]string) *rig {
 	t.Parallel()
 	r := &rig{
 		t: t, mesh: transporttest.New(t, gatewayNode), maps: cluster.NewCache(), log: slog.New(slog.DiscardHandler),
@@ -70,7 +76,7 @@ func newRigFounded(t *testing.T, found func(*consensus.Host, *membershippb.Ident
 	record := func(id uint32) *clusterpb.Node {
 		name := fmt.Sprint("n", id)
 		return &clusterpb.Node{
-			Name: name, Zone: name, Address: name + ":1", DiskId: name, FreeBytes: 1 << 40,
+			Name: name, Zone: cmp.Or(zones[id], name), Address: name + ":1", DiskId: name, FreeBytes: 1 << 40,
 			Gateway: id == rootNode, Meta: id >= firstMeta && id < firstStore, Store: id >= firstStore,
 		}
 	}
