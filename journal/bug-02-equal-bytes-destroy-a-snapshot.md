@@ -27,11 +27,11 @@ So a block is lost only with a pack that the rows had it in, and that was read w
 **Tests.** `TestAPackThatIsLostOnItsWayToTheLogDestroysNoOlderCopy` in `internal/upkeep/collect`. The model of random histories ends fallbacks late, twice or in parts, and demands their shards until then.
 
 **Cost**, not measured. Every swap, and every upload of bytes that the namespace has, writes a row for each old pack, has the new packs read once, and takes a share of one more entry.
-The old shards are garbage some tenths of a second later, and not while the new pack cannot be read. After such a loss the block does not read until it has moved again.
+The old shards are garbage some tenths of a second later, and not while the new pack cannot be read.
 A new table, a new command and a field of the header, so builds must not be mixed.
 
 ## `node rm` did not count fallbacks
 
 A block cannot move again while too few stores are left for the lost pack's scheme, or while the fallback's own nodes are down. A fallback is in no layout, so `node rm` took
-a node with the only readable copy to hold nothing. Its list now has the fallbacks of blocks whose packs the rows know to be unreadable. `TestANodeStillHoldsAFallbackWhoseSuccessorIsLost`
-in `internal/metadata/namespace` shows it. That costs a removal one pass over the fallbacks, and changes no format. A fallback is not repaired while it waits.
+a node with the only readable copy to hold nothing. The first fix listed the fallbacks of blocks whose packs the rows knew to be unreadable, which
+[was not enough](bug-new-last-copy-in-a-fallback.md). A fallback is not repaired while it waits, but [is read](bug-new-fallback-is-not-read.md).

@@ -21,5 +21,4 @@ What remains is a loss after the stores have answered, which no check can exclud
 
 **Cost.** A removal before repair has finished reads all of every other shard of the node's packs, and is refused if that takes over a minute. Where a large namespace waits for the node, and so cannot repair, that leaves `--force`. A pack of a last entry that never committed can cause a refusal too. Protocol: the query `ListHeld`, with `logged_after`, and the field `store_in_doubt`. A leader of an older build does not know the query, so the removal is refused until it is upgraded.
 
-**Still open, by reading and with no test.** A pack that is kept as a [fallback](bug-02-equal-bytes-destroy-a-snapshot.md) may have a block's only readable copy. A drained node is judged by the census, which leaves
-fallbacks out, and any other is asked about them only if the rows know that the successor is lost. Counting them in the census, and listing all that have a living block, has not been tried.
+**Later.** It still gave up [a last copy in a fallback](bug-new-last-copy-in-a-fallback.md). And `ok-to-stop` now [asks the stores too](bug-new-ok-to-stop-goes-by-rows.md).

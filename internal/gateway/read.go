@@ -188,13 +188,28 @@ func (d *Download) eachPiece(ctx context.Context, visit func(piece) error) error
 }
 
 // read fills data with a piece. The place may be out of date, so before it calls a block damaged it looks
-// it up again, freshly (rule 6).
+// it up again, freshly (rule 6). If the block still lies there, a pack that it lay in before may have it too.
 func (d *Download) read(ctx context.Context, p piece, data []byte) error {
 	err := d.g.packs.Read(ctx, d.ns.Id, p.place, p.offset, data)
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	answer, _, lookupErr := d.g.meta.Query(ctx, d.ns, d.again(Range{Offset: p.fileOffset, Length: 1}))
+	query := d.again(Range{Offset: p.fileOffset, Length: 1})
+	query.GetLocate().Fallbacks = true
+	answer, _, lookupErr := d.g.meta.Query(ctx, d.ns, query)
+	if found := answer.GetLocated(); lookupErr == nil && len(found.Fallbacks) > 0 && proto.Equal(found.Places[0], p.place) {
+		for _, place := range found.Fallbacks {
+			fallbackErr := d.g.packs.Read(ctx, d.ns.Id, place, p.offset, data)
+			if fallbackErr == nil || ctx.Err() != nil {
+				return fallbackErr
+			}
+			if !errs.Is(fallbackErr, errs.Damaged) {
+				err = fallbackErr // The block may come back.
+			}
+		}
+		// They may have ended meanwhile, since the block has moved on.
+		answer, _, lookupErr = d.g.meta.Query(ctx, d.ns, d.again(Range{Offset: p.fileOffset, Length: 1}))
+	}
 	cause := errs.From(err, errs.Unavailable)
 	switch {
 	case errs.Is(lookupErr, errs.NotFound) || errs.Is(lookupErr, errs.Conflict):

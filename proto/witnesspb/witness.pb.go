@@ -486,6 +486,68 @@ func (x *Wait) GetMissing() []*Peer {
 	return nil
 }
 
+// GiveUp is an operator's word that an incarnation is gone for good.
+type GiveUp struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The operator has not said that a group may lose its majority by it.
+	Unforced      bool `protobuf:"varint,175,opt,name=unforced,proto3" json:"unforced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GiveUp) Reset() {
+	*x = GiveUp{}
+	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GiveUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GiveUp) ProtoMessage() {}
+
+func (x *GiveUp) ProtoReflect() protoreflect.Message {
+	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GiveUp.ProtoReflect.Descriptor instead.
+func (*GiveUp) Descriptor() ([]byte, []int) {
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GiveUp) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *GiveUp) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GiveUp) GetUnforced() bool {
+	if x != nil {
+		return x.Unforced
+	}
+	return false
+}
+
 var File_witnesspb_witness_proto protoreflect.FileDescriptor
 
 const file_witnesspb_witness_proto_rawDesc = "" +
@@ -518,7 +580,11 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\"K\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
-	"\amissing\x18\x02 \x03(\v2\x13.varve.witness.PeerR\amissingB4Z2github.com/tidewater-imaging/varve/proto/witnesspbb\x06proto3"
+	"\amissing\x18\x02 \x03(\v2\x13.varve.witness.PeerR\amissing\"[\n" +
+	"\x06GiveUp\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1b\n" +
+	"\bunforced\x18\xaf\x01 \x01(\bR\bunforcedB4Z2github.com/tidewater-imaging/varve/proto/witnesspbb\x06proto3"
 
 var (
 	file_witnesspb_witness_proto_rawDescOnce sync.Once
@@ -532,7 +598,7 @@ func file_witnesspb_witness_proto_rawDescGZIP() []byte {
 	return file_witnesspb_witness_proto_rawDescData
 }
 
-var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_witnesspb_witness_proto_goTypes = []any{
 	(*Mark)(nil),   // 0: varve.witness.Mark
 	(*Ledger)(nil), // 1: varve.witness.Ledger
@@ -542,6 +608,7 @@ var file_witnesspb_witness_proto_goTypes = []any{
 	(*Memory)(nil), // 5: varve.witness.Memory
 	(*Waits)(nil),  // 6: varve.witness.Waits
 	(*Wait)(nil),   // 7: varve.witness.Wait
+	(*GiveUp)(nil), // 8: varve.witness.GiveUp
 }
 var file_witnesspb_witness_proto_depIdxs = []int32{
 	0, // 0: varve.witness.Ledger.runs:type_name -> varve.witness.Mark
@@ -571,7 +638,7 @@ func file_witnesspb_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witnesspb_witness_proto_rawDesc), len(file_witnesspb_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,23 +27,29 @@ const (
 	applyPatience, applyPoll = 5 * time.Second, 100 * time.Millisecond
 )
 
-// removal is the question whether packs can do without a node. Rows say only where shards were put, and a store may have
-// lost some since, in a crash or unseen. So the stores are asked about each pack that the node holds.
+// removal is the question whether packs can do without some nodes. Rows say only where shards were put, and a store may have
+// lost some since, in a crash or unseen. So the stores are asked about each pack that the nodes hold.
 type removal struct {
 	*Fleet
-	node     *clusterpb.Node
+	nodes    []uint32
 	answered map[uint32]bool
 	// waiting are the groups that wait for the node under rule 8.
 	waiting []uint64
+	// passing says that the nodes only stop, which does no harm to a pack that cannot be read even with them.
+	passing bool
 }
 
-func (r removal) objections(ctx context.Context, m *cluster.Map) (why reasons) {
+func (r removal) objections(ctx context.Context, m *cluster.Map, patience time.Duration) (why reasons) {
 	var needy, uncounted []string
-	for _, found := range askAll(ctx, orderPatience, m, liveNamespaces(m), r.needing) {
+	for _, found := range askAll(ctx, patience, m, liveNamespaces(m), r.needing) {
 		needy = appendIf(found.answer > 0, needy, fmt.Sprintf("at least %d of %s", found.answer, found.ns.Name))
 		uncounted = appendIf(found.err != nil, uncounted, found.ns.Name)
 	}
-	why.addIfAny("the other stores lack too many shards of packs that it holds, which may be lost for good", needy)
+	if r.passing {
+		why.addIfAny("packs would become unreadable, since the other stores lack too many of their shards", needy)
+	} else {
+		why.addIfAny("the other stores lack too many shards of packs that it holds, which may be lost for good", needy)
+	}
 	why.addIfAny(cannotSay, uncounted)
 	return why
 }
@@ -52,7 +58,7 @@ func (r removal) objections(ctx context.Context, m *cluster.Map) (why reasons) {
 // there it goes by the replica that has got furthest. One that is behind may name packs that have been collected since.
 func (r removal) needing(ctx context.Context, ns *clusterpb.Namespace) (packs uint64, err error) {
 	if !slices.Contains(r.waiting, ns.Id) {
-		return r.countUnreadable(ctx, ns, 0, &pb.ListHeld{Node: r.node.Id})
+		return r.countUnreadable(ctx, ns, 0, &pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:]})
 	}
 	applied, err := r.appliedBy(ctx, ns)
 	for began := time.Now(); err != nil; applied, err = r.appliedBy(ctx, ns) {
@@ -63,10 +69,10 @@ func (r removal) needing(ctx context.Context, ns *clusterpb.Namespace) (packs ui
 	}
 	replicas := slices.Sorted(maps.Keys(applied))
 	furthest := slices.MaxFunc(replicas, func(a, b uint64) int { return cmp.Compare(applied[a], applied[b]) })
-	packs, err = r.countUnreadable(ctx, ns, furthest, &pb.ListHeld{Node: r.node.Id})
+	packs, err = r.countUnreadable(ctx, ns, furthest, &pb.ListHeld{Node: r.nodes[0]})
 	// The last entries may have been acknowledged, although no replica that is left knows that they are committed.
 	for i := 0; i < len(replicas) && packs == 0 && err == nil; i++ {
-		packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: r.node.Id, LoggedAfter: applied[furthest]})
+		packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: r.nodes[0], LoggedAfter: applied[furthest]})
 	}
 	return packs, err
 }
@@ -93,7 +99,7 @@ func (r removal) appliedBy(ctx context.Context, ns *clusterpb.Namespace) (map[ui
 
 // countUnreadable stops at the first page that has any. Without a replica it asks the leader.
 func (r removal) countUnreadable(ctx context.Context, ns *clusterpb.Namespace, replica uint64, list *pb.ListHeld) (packs uint64, err error) {
-	for query := (&pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}}); ; {
+	for query, again := (&pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}}), false; ; {
 		var answer *pb.Answer
 		if replica == 0 {
 			answer, _, err = r.meta.Query(ctx, ns, query)
@@ -103,20 +109,48 @@ func (r removal) countUnreadable(ctx context.Context, ns *clusterpb.Namespace, r
 		if err != nil {
 			return 0, err
 		}
-		present := r.present(ctx, ns.Id, answer.Held.Packs)
-		if ctx.Err() != nil {
+		if packs = uint64(r.countNeedy(ctx, ns.Id, answer.Held)); ctx.Err() != nil {
 			return 0, ctx.Err()
 		}
-		for _, pack := range answer.Held.Packs {
-			missing := countFunc(pack.Shards, func(shard *blockpb.Shard) bool { return !present[block.NameOf(ns.Id, pack, shard)] })
-			if missing > int(pack.Scheme.GetParity()) {
-				packs++
-			}
+		// A pack may have been collected since it was listed, and a store may have been busy.
+		if again = packs > 0 && !again; again {
+			continue
 		}
 		if list.From = answer.Held.Next; packs > 0 || len(list.From) == 0 {
 			return packs, nil
 		}
 	}
+}
+
+// countNeedy counts the packs of a page that need the nodes, and the fallbacks that do and have a block's only copy.
+func (r removal) countNeedy(ctx context.Context, group uint64, page *pb.Held) int {
+	successors := page.Fallbacks.GetSuccessors()
+	needy, unreadable := r.unreadable(ctx, group, page.Packs, r.nodes), r.unreadable(ctx, group, successors, r.nodes)
+	var lastResorts []*blockpb.Pack
+	for _, found := range page.Fallbacks.GetFound() {
+		if slices.ContainsFunc(found.Successors, func(i uint32) bool { return slices.Contains(unreadable, successors[i]) }) {
+			lastResorts = append(lastResorts, found.Places[0].Pack)
+		}
+	}
+	if needy = append(needy, r.unreadable(ctx, group, lastResorts, r.nodes)...); !r.passing {
+		return len(needy)
+	}
+	present := r.present(ctx, group, needy, nil)
+	return countFunc(needy, func(pack *blockpb.Pack) bool {
+		return int(pack.Scheme.GetParity()) >= countFunc(pack.Shards, func(shard *blockpb.Shard) bool {
+			there, known := present[block.NameOf(group, pack, shard)]
+			return known && !there
+		})
+	})
+}
+
+// unreadable returns the packs of which the stores, but for some, cannot read enough. Silence is not presence.
+func (r removal) unreadable(ctx context.Context, group uint64, packs []*blockpb.Pack, without []uint32) []*blockpb.Pack {
+	present := r.present(ctx, group, packs, without)
+	return filter(packs, func(pack *blockpb.Pack) bool {
+		missing := countFunc(pack.Shards, func(shard *blockpb.Shard) bool { return !present[block.NameOf(group, pack, shard)] })
+		return missing > int(pack.Scheme.GetParity())
+	})
 }
 
 // reading is as many shards as one store is asked to read at a time.
@@ -126,13 +160,16 @@ type reading struct {
 	bytes int
 }
 
-// present returns the shards that other stores read now, to their ends, and find sound. Silence is not presence.
-func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pack) map[block.ShardName]bool {
-	asked := map[transport.Peer][]*reading{}
+// present says of shards whether the stores, but for some, read them now to their ends and find them sound. It leaves out those
+// of a store that is asked and fails to say.
+func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pack, without []uint32) map[block.ShardName]bool {
+	asked, present := map[transport.Peer][]*reading{}, map[block.ShardName]bool{}
 	for _, pack := range packs {
 		for _, shard := range pack.Shards {
 			peer := transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}
-			if shard.Node == r.node.Id || shard.Faulty || !r.answered[shard.Node] || r.maps.Map().Current(peer) == nil {
+			node := r.maps.Map().Current(peer)
+			if slices.Contains(without, shard.Node) || shard.Faulty || !r.answered[shard.Node] || node == nil || node.StoreDead {
+				present[block.NameOf(group, pack, shard)] = false
 				continue
 			}
 			if n := len(asked[peer]); n == 0 || asked[peer][n-1].bytes >= readingBytes || len(asked[peer][n-1].spans) == store.PromptShards {
@@ -143,7 +180,6 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 			last.bytes += size
 		}
 	}
-	present := map[block.ShardName]bool{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for peer, readings := range asked {

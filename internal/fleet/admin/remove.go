@@ -47,17 +47,27 @@ func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*
 		return nil, err
 	}
 	if rootErr != nil {
-		if node, err = f.unblockRoot(ctx, m, node); err != nil {
+		if node, err = f.unblockRoot(ctx, m, node, r.Force); err != nil {
 			return nil, err
 		}
 	}
 	removal := &clusterpb.RemoveNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Force: r.Force}
-	return response, f.order(ctx, &clusterpb.Command{Op: &clusterpb.Command_RemoveNode{RemoveNode: removal}})
+	err = f.order(ctx, &clusterpb.Command{Op: &clusterpb.Command_RemoveNode{RemoveNode: removal}})
+	if rootErr != nil && err != nil && !errs.Is(err, errs.Unknown) {
+		// The root's nodes ask for the removal too, and may get another answer.
+		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for node %s, so it may yet be removed, but: %v", node.Name, err)
+	}
+	return response, err
 }
 
 // unblockRoot tells the root's replicas not to wait for a node, and returns its record once the root answers.
-func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, node *clusterpb.Node) (*clusterpb.Node, error) {
-	rollback.GiveUp(ctx, f.net, m, cluster.Peer(node))
+func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, node *clusterpb.Node, force bool) (*clusterpb.Node, error) {
+	// What the root is going to refuse must be refused before it has done without the node.
+	if group := m.NeededForGood(node); group != "" && !force {
+		return nil, errs.New(errs.Conflict, "node %s is still needed: %s would lose its majority for good. "+
+			"Bring it back, or give --force if its disk is truly gone", node.Name, group)
+	}
+	rollback.GiveUp(ctx, f.net, m, cluster.Peer(node), force)
 	if _, err := f.meta.Refresh(ctx); err != nil {
 		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for node %s, but the root does not answer yet. "+
 			"The node is removed when the root goes on, unless it speaks first or they restart; it is safe to ask again", node.Name)
@@ -117,7 +127,7 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, node *clusterpb.N
 	why.addIfAny("packs that cannot be read now may be lost for good (`varve lost NS` lists their files)", lost)
 	why.addIfAny(cannotSay, uncounted)
 	if node.Store && len(why) == 0 && !force {
-		why = removal{f, node, t.answered, waiting}.objections(ctx, m)
+		why = removal{Fleet: f, nodes: []uint32{node.Id}, answered: t.answered, waiting: waiting}.objections(ctx, m, orderPatience)
 	}
 	if len(why) > 0 && !force {
 		return nil, errs.New(errs.Conflict, "node %s is still needed: %v. Bring it back, or give --force if its disk is truly gone", node.Name, why)

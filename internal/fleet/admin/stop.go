@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -37,12 +39,26 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 	if rootErr != nil {
 		return &varvepb.OkToStopResponse{Reasons: []string{noRoot}}, nil
 	}
+	why, t := f.judgeStop(ctx, m, stopping)
+	if len(why) == 0 {
+		began := time.Now()
+		// Nodes may have failed while the stores were reading.
+		if why = f.askStores(ctx, slices.Sorted(maps.Keys(stopping)), t); len(why) == 0 && time.Since(began) > answerPatience {
+			why, _ = f.judgeStop(ctx, f.maps.Map(), stopping)
+		}
+	}
+	return &varvepb.OkToStopResponse{Ok: len(why) == 0, Reasons: why}, nil
+}
+
+// judgeStop goes by a roll call, and by the rows.
+func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint32]bool) (reasons, turnout) {
 	// This comes first, since it wakes each group and has it choose a leader if it lacks one.
 	settings := askAll(ctx, orderPatience, m, liveNamespaces(m), f.settings)
 	t := f.callOut(m)
 	// A store that is no longer in doubt may have told the root of its crash only just now.
-	if m, _, rootErr = f.refresh(ctx); rootErr != nil {
-		return &varvepb.OkToStopResponse{Reasons: []string{noRoot}}, nil
+	m, _, rootErr := f.refresh(ctx)
+	if rootErr != nil {
+		return reasons{noRoot}, t
 	}
 	silent := func(node uint32) bool { return !t.answered[node] }
 	away := func(node uint32) bool { return stopping[node] || silent(node) }
@@ -75,7 +91,7 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 	why.addIfAny("packs would become unreadable", unreadable)
 	why.addIfAny("packs would depend on stores that have restarted, and whose shards are not checked yet", doubted)
 	why.addIfAny("namespaces did not count their packs", mute)
-	return &varvepb.OkToStopResponse{Ok: len(why) == 0, Reasons: why}, nil
+	return why, t
 }
 
 // staysWritable does not hold it against a stop that the cluster is full already.

@@ -3,6 +3,7 @@ package rollback
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 const (
 	kindVisit  = transport.KindWitness + iota // Visit, answered by a Memory
-	kindGiveUp                                // Peer, answered by nothing
+	kindGiveUp                                // GiveUp, answered by nothing
 	kindWaits                                 // nothing, answered by Waits
 )
 
@@ -30,23 +31,28 @@ const callTries = 5
 // GiveUp takes the operator's word that an incarnation is gone for good straight to the root's replicas, since the
 // root may be the very group that waits for it. They keep it only for that wait, so call it before each attempt to
 // have the root record it. One that goes on by it sees to that too.
-func GiveUp(ctx context.Context, net *transport.Net, m *cluster.Map, gone transport.Peer) {
+func GiveUp(ctx context.Context, net *transport.Net, m *cluster.Map, gone transport.Peer, force bool) {
+	word := &pb.GiveUp{Node: gone.Node, Incarnation: gone.Incarnation, Unforced: !force}
 	peers := convert(m.Leaders(cluster.RootGroup), func(id uint64) transport.Peer { return consensus.ReplicaID(id).Peer() })
-	callAll(ctx, net, slices.DeleteFunc(peers, func(peer transport.Peer) bool { return peer == gone }), kindGiveUp, toWire(gone))
+	callAll(ctx, net, slices.DeleteFunc(peers, func(peer transport.Peer) bool { return peer == gone }), kindGiveUp, word)
 }
 
 func (w *Witness) handleGiveUp(_ transport.Peer, request []byte, reply transport.Reply) {
 	if reply == nil {
 		return
 	}
-	gone := &pb.Peer{}
-	if err := gone.UnmarshalVT(request); err != nil {
+	word := &pb.GiveUp{}
+	if err := word.UnmarshalVT(request); err != nil {
 		reply(nil, errs.New(errs.Invalid, "unreadable peer: %v", err))
 		return
 	}
 	if host := w.hostIfAny(); host != nil {
-		w.Log.Warn("an operator says that a node is gone for good", "peer", fromWire(gone))
-		host.GiveUp(cluster.RootGroup, fromWire(gone))
+		gone := transport.Peer{Node: word.Node, Incarnation: word.Incarnation}
+		w.Log.Warn("an operator says that a node is gone for good", "peer", gone)
+		w.mu.Lock()
+		w.forced[gone] = !word.Unforced
+		w.mu.Unlock()
+		host.GiveUp(cluster.RootGroup, gone)
 	}
 	reply(nil, nil)
 }
@@ -62,20 +68,29 @@ func (w *Witness) DoneWithout(peer transport.Peer) {
 
 // finishRemovals has the root record the words that it has gone on by. The operator's request may have ended long before,
 // while the root waited for another node too, and a member that the root has done without must not come back as a voter.
+// That is the lesser harm, though, if a group would lose its majority for good, and the operator has not said that it may.
 func (w *Witness) finishRemovals(ctx context.Context) {
 	for pause(ctx, lookEvery) {
 		m := w.Maps.Map()
 		w.mu.Lock()
 		w.doneWithout = slices.DeleteFunc(w.doneWithout, func(peer transport.Peer) bool { return replaced(m, peer) })
-		peers := slices.Clone(w.doneWithout)
+		maps.DeleteFunc(w.forced, func(peer transport.Peer, _ bool) bool { return replaced(m, peer) })
+		peers, forced := slices.Clone(w.doneWithout), maps.Clone(w.forced)
 		w.mu.Unlock()
 		for _, peer := range peers {
 			node := m.Current(peer)
 			if node == nil {
 				continue // This node's map is behind.
 			}
-			removal := &clusterpb.RemoveNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Force: true}
-			if _, err := w.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_RemoveNode{RemoveNode: removal}}); err != nil {
+			removal := &clusterpb.RemoveNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Force: forced[peer]}
+			_, err := w.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_RemoveNode{RemoveNode: removal}})
+			if errs.Is(err, errs.Invalid) {
+				// To ask again would remove it some day, when it is back at work.
+				w.Log.Warn("a node that the root has done without is not removed", "peer", peer, "error", err)
+				w.mu.Lock()
+				w.doneWithout = slices.DeleteFunc(w.doneWithout, func(other transport.Peer) bool { return other == peer })
+				w.mu.Unlock()
+			} else if err != nil {
 				w.Log.Debug("cannot remove a node that the root has done without yet", "peer", peer, "error", err)
 			}
 		}

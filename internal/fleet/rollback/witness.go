@@ -89,6 +89,8 @@ type Witness struct {
 	vacated map[transport.Peer]bool
 	// doneWithout are those that the root's replica here has passed over on an operator's word, until they are removed.
 	doneWithout []transport.Peer
+	// forced says, of each that an operator has given up, whether the last such word came with --force.
+	forced map[transport.Peer]bool
 }
 
 // Open reads the ledger, and answers other nodes from then on. It fails with a membership.RolledBack if the disk is
@@ -96,7 +98,7 @@ type Witness struct {
 func Open(config Config) (*Witness, error) {
 	w := &Witness{
 		Config: config, self: config.Net.Self(), run: rand.Uint64(), started: time.Now(), wake: make(chan struct{}, 1),
-		watchers: map[transport.Peer]*watcher{}, cleared: config.Newborn,
+		watchers: map[transport.Peer]*watcher{}, cleared: config.Newborn, forced: map[transport.Peer]bool{},
 	}
 	if err := w.load(); err != nil {
 		return nil, err

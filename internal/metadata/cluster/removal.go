@@ -22,7 +22,7 @@ func (m *Machine) removeNode(batch *tables.Batch, removal *clusterpb.RemoveNode)
 		return nil
 	case old == nil || old.Removed || old.Incarnation != removal.Incarnation || old.Epoch != removal.SeenEpoch:
 		return errs.New(errs.Conflict, "the record of node %d has changed since epoch %d", removal.GetId(), removal.GetSeenEpoch())
-	case !removal.Force && m.state.groupNeeding(old, func(other *clusterpb.Node) bool { return !other.GetSettingAside() }) != "":
+	case !removal.Force && m.state.NeededForGood(old) != "":
 		return errs.New(errs.Invalid, "a group would lose its majority for good without node %s", old.Name)
 	}
 	m.change(batch, &clusterpb.Delta{Nodes: m.state.WithCells(&clusterpb.Node{
@@ -30,6 +30,11 @@ func (m *Machine) removeNode(batch *tables.Batch, removal *clusterpb.RemoveNode)
 		Incarnation: old.Incarnation + 1, Down: true, Removed: true, WasStore: old.Store, Cell: old.Cell,
 	})})
 	return nil
+}
+
+// NeededForGood names a group that would never have a majority without a node, even if all others came back, or returns "".
+func (m *Map) NeededForGood(node *clusterpb.Node) string {
+	return m.groupNeeding(node, func(other *clusterpb.Node) bool { return !other.GetSettingAside() })
 }
 
 // checkMachine refuses a node whose machine is known to be in another zone.

@@ -60,7 +60,8 @@ func fitsQuery(answer *pb.Answer, query *pb.Query) bool {
 	case *pb.Query_Census:
 		return answer.Counted != nil && !slices.ContainsFunc(answer.Counted.Schemes, func(s *block.Scheme) bool { return !block.ValidScheme(s) })
 	case *pb.Query_ListHeld:
-		return answer.Held != nil && !slices.ContainsFunc(answer.Held.Packs, malformedPack)
+		return answer.Held != nil && !slices.ContainsFunc(answer.Held.Packs, malformedPack) &&
+			(answer.Held.Fallbacks == nil || fitsFallbacks(answer.Held.Fallbacks))
 	case *pb.Query_Inspect:
 		return answer.Inspection != nil && !slices.ContainsFunc(answer.Inspection.Needs, malformedNeed)
 	case *pb.Query_Survey:
@@ -87,6 +88,9 @@ func fitsFallbacks(page *pb.Fallbacks) bool {
 // coversRange reports whether the range is the one that was asked for, and each place holds some of it, from its first byte on.
 func coversRange(found *pb.Located, asked *pb.Locate) bool {
 	if found.GetFile() == nil || slices.ContainsFunc(found.Places, malformedPlace) {
+		return false
+	}
+	if slices.ContainsFunc(found.Fallbacks, malformedPlace) {
 		return false
 	}
 	size := found.File.Size

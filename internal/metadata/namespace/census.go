@@ -22,6 +22,9 @@ func census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
 	counted.StoredBytes, counted.PackBytes, counted.RawBytes, counted.RecodableBytes = h.StoredBytes, h.PackBytes, h.RawBytes, h.RecodableBytes
 	counted.Schemes = storedSchemes(rows)
 	said, told := newStores(q.GetStores()), loadStores(rows)
+	if q.GetHolder() != 0 && h.Fallbacks > 0 {
+		countHeldFallbacks(rows, counted, q.Holder, &said)
+	}
 	news := slices.ContainsFunc(q.GetStores(), func(store *pb.Store) bool {
 		known := told.byNode[store.Node]
 		return known.GetLayouts() > 0 && (store.Incarnation > known.Incarnation || store.Down && !known.Down)
@@ -85,6 +88,12 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostR
 	if len(from) == 0 || from[0] != tableFiles && from[0] != tableDeadFiles {
 		from = tableKey(tableFiles)
 	}
+	fallenBack := map[string]bool{}
+	for _, place := range fallbackPlaces(rows, func([]byte) bool { return true }) {
+		if !beyondParity(place.Pack, stores.lost) {
+			fallenBack[string(place.Block.Sha256)] = true
+		}
+	}
 	cursor := rows.Scan(from, tables.After(from[:1]))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
@@ -96,7 +105,7 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostR
 		cursor.Read(file)
 		for _, b := range file.Blocks {
 			pack := readPack(rows, known.named(rows, b.Sha256).Pack).Pack
-			lost, gone = lost || beyondParity(pack, stores.missing), gone || beyondParity(pack, stores.lost)
+			lost, gone = lost || beyondParity(pack, stores.missing), gone || beyondParity(pack, stores.lost) && !fallenBack[string(b.Sha256)]
 		}
 		if lost {
 			found := &varvepb.LostFile{Path: string(cursor.Key()[1:]), Size: file.Size, FromVersion: file.Birth, MayReturn: !gone}

@@ -89,26 +89,57 @@ func (f *fallbackFinder) keeps(name block.ShardName) bool {
 	return slices.ContainsFunc(f.packs, func(pack *blockpb.Pack) bool { return placeOf(pack, name) >= 0 })
 }
 
-// neededFallbacks returns those with such a shard that have a block which cannot be read where it has gone. No layout has them.
-func neededFallbacks(rows *tables.Reader, such func(*blockpb.Shard) bool) (needed []*blockpb.Pack) {
-	stores, known := loadStores(rows), &blockRows{}
-	stranded := func(b *blockpb.Block) bool {
-		at := known.get(rows, b.Sha256)
-		return at != nil && beyondParity(known.pack(rows, at.Pack).Pack, stores.missing)
+// eachFallback visits each once, although one that has been repaired has several rows.
+func eachFallback(rows *tables.Reader, visit func(*pb.Fallback)) {
+	type made struct {
+		pack  packName
+		entry string
 	}
+	seen := map[made]bool{}
 	cursor := rows.ScanPrefix(tableKey(tableFallbacks))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		row := &pb.Fallback{}
-		if cursor.Read(row); slices.ContainsFunc(row.Pack.GetShards(), such) && slices.ContainsFunc(row.Pack.Blocks, stranded) {
-			needed = append(needed, withoutBlocks(row.Pack))
+		cursor.Read(row)
+		if this := (made{nameOf(row.Pack.GetId()), string(cursor.Key()[1+packIDBytes:])}); !seen[this] {
+			seen[this] = true
+			visit(row)
 		}
 	}
-	return needed
+}
+
+// fallbackPlaces returns where fallbacks have the blocks that are wanted.
+func fallbackPlaces(rows *tables.Reader, wanted func(hash []byte) bool) (places []*blockpb.Place) {
+	eachFallback(rows, func(row *pb.Fallback) {
+		for i, b := range row.Pack.GetBlocks() {
+			if wanted(b.Sha256) {
+				places = append(places, &blockpb.Place{Block: b, Pack: withoutBlocks(row.Pack), Offset: row.Offsets[i]})
+			}
+		}
+	})
+	return places
+}
+
+// countHeldFallbacks counts all that have a living block, since the rows cannot tell which have its only copy. No layout has them.
+func countHeldFallbacks(rows *tables.Reader, counted *pb.Counted, holder uint32, said *stores) {
+	known := &blockRows{}
+	living := func(b *blockpb.Block) bool { return known.get(rows, b.Sha256) != nil }
+	stranded := func(b *blockpb.Block) bool {
+		return living(b) && beyondParity(known.pack(rows, known.get(rows, b.Sha256).Pack).Pack, said.missing)
+	}
+	held := func(shard *blockpb.Shard) bool { return shard.Node == holder }
+	eachFallback(rows, func(row *pb.Fallback) {
+		if pack := row.Pack; slices.ContainsFunc(pack.GetShards(), held) && slices.ContainsFunc(pack.Blocks, living) {
+			if counted.Held++; beyondParity(pack, said.missing) && slices.ContainsFunc(pack.Blocks, stranded) {
+				counted.HeldLost++
+			}
+		}
+	})
 }
 
 // fallbacks takes whole rows, until their blocks are many, or the packs that have those now are large.
-func (s *surveyor) fallbacks(settings *varvepb.Settings) *pb.Fallbacks {
+// It passes over those that have no such shard.
+func (s *surveyor) fallbacks(settings *varvepb.Settings, such func(*blockpb.Shard) bool) *pb.Fallbacks {
 	page, successors, blocks := &pb.Fallbacks{Settings: settings}, map[packName]uint32{}, 0
 	cursor := s.rows.Scan(textKey(tableFallbacks, s.Fallbacks), tables.After(tableKey(tableFallbacks)))
 	defer cursor.Close()
@@ -118,8 +149,10 @@ func (s *surveyor) fallbacks(settings *varvepb.Settings) *pb.Fallbacks {
 			break
 		}
 		row, found := &pb.Fallback{}, &pb.Fallbacks_Found{Key: bytes.Clone(cursor.Key())}
-		cursor.Read(row)
-		layout := &blockpb.Pack{Id: row.Pack.GetId(), Scheme: row.Pack.GetScheme(), Size: row.Pack.GetSize(), Shards: row.Pack.GetShards()}
+		if cursor.Read(row); !slices.ContainsFunc(row.Pack.GetShards(), such) {
+			continue
+		}
+		layout := withoutBlocks(row.Pack)
 		for i, b := range row.Pack.GetBlocks() {
 			at := s.known.get(s.rows, b.Sha256)
 			if blocks++; at == nil {

@@ -1,33 +1,66 @@
 package namespace
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
+func (b *rig) swapTo(nodes []uint32, old *blockpb.Pack, change *pb.Change) *pb.Result {
+	swap := &pb.Swap{Packs: []*blockpb.Pack{b.pack(change.Blocks, nodes...)}, From: []*blockpb.PackId{old.Id}}
+	result := b.apply(&pb.Command{Op: &pb.Command_Swap{Swap: swap}})
+	b.wantCode(result.Error, "")
+	return result
+}
+
 // The removal of a node goes by this list. The block cannot move again while too few stores are left for its stripe.
-func TestANodeStillHoldsAFallbackWhoseSuccessorIsLost(t *testing.T) {
+func TestANodeStillHoldsAFallbackWhetherOrNotItsSuccessorIsKnownToBeLost(t *testing.T) {
 	b, change := newRig(t), put("a", "x")
 	b.wantVersion(b.apply(b.request([]uint32{10, 11, 12}, change)), 1)
 	old := b.packOf("a")
-	swap := &pb.Swap{Packs: []*blockpb.Pack{b.pack(change.Blocks, nine()...)}, From: []*blockpb.PackId{old.Id}}
-	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_Swap{Swap: swap}}).Error, "")
-	heldBy := func(node uint32) []*blockpb.Pack {
-		return b.ask(&pb.Query{Op: &pb.Query_ListHeld{ListHeld: &pb.ListHeld{Node: node}}}).Held.Packs
+	b.swapTo(nine(), old, change)
+	stripe := b.packOf("a")
+	heldBy := func(node uint32) *pb.Held {
+		return b.ask(&pb.Query{Op: &pb.Query_ListHeld{ListHeld: &pb.ListHeld{Node: node}}}).Held
+	}
+	check := func() {
+		t.Helper()
+		held := heldBy(12)
+		if found := held.Fallbacks.GetFound(); len(held.Packs) > 0 || len(found) != 1 || !samePack(found[0].Places[0].Pack.Id, old.Id) ||
+			found[0].Places[0].Pack.Size != old.Size || !samePack(held.Fallbacks.Successors[found[0].Successors[0]].Id, stripe.Id) {
+			t.Fatalf("a node of the old copies is said to hold %v", held)
+		}
+		if held := heldBy(9); len(held.Packs) != 1 || !samePack(held.Packs[0].Id, stripe.Id) || len(held.Fallbacks.GetFound()) > 0 {
+			t.Fatalf("a node of the stripe is said to hold %v", held)
+		}
 	}
 	for _, node := range three() {
 		b.tell(node, 2, false)
 	}
-	if held := heldBy(12); len(held) > 0 {
-		t.Fatalf("the stripe can be read, and the node is said to hold %v", held)
-	}
+	check()
 	b.tell(4, 1, true)
-	if held := heldBy(12); len(held) != 1 || !samePack(held[0].Id, old.Id) || held[0].Size != old.Size {
-		t.Fatalf("only the old copies can be read, and one of their nodes is said to hold %v", held)
+	check()
+}
+
+func TestWhatANodeHoldsIsListedWholeHoweverManyFallbacksItHas(t *testing.T) {
+	const files = maxRelieved + 300
+	b := newRig(t)
+	for i := range files {
+		change := put(fmt.Sprint(i), fmt.Sprint(i))
+		b.commit(change)
+		b.swapTo([]uint32{3, 4, 5}, b.packOf(fmt.Sprint(i)), change)
 	}
-	if held := heldBy(9); len(held) != 1 || samePack(held[0].Id, old.Id) {
-		t.Fatalf("a node of the stripe is said to hold %v", held)
+	packs, fallbacks := 0, 0
+	for list := (&pb.ListHeld{Node: 1, MoreNodes: []uint32{4}}); ; {
+		held := b.ask(&pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}}).Held
+		packs, fallbacks = packs+len(held.Packs), fallbacks+len(held.Fallbacks.GetFound())
+		if list.From = held.Next; len(list.From) == 0 {
+			break
+		}
+	}
+	if packs != files || fallbacks != files {
+		t.Fatalf("%d packs and %d fallbacks are listed, want %d of each", packs, fallbacks, files)
 	}
 }

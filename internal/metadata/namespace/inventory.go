@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -19,6 +20,8 @@ const (
 
 	// The first byte of a page's `from` says how the check goes. A pack's place in a layout, or its ID, follows.
 	byTable, byLayouts = 't', 'l'
+	// A list of what a node holds goes on from a pack's lane and ID, or from this byte, which is no lane, and a fallback's key.
+	amongFallbacks = 0xff
 )
 
 // takeInventory lists what stores should have. After a crash a store's disk may be older than it looks (rule 8), and a
@@ -67,12 +70,21 @@ func takeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 
 func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	page := &pb.Held{}
-	held := func(shard *blockpb.Shard) bool { return shard.Node == q.GetNode() }
-	next := pageByLayouts(rows, q.GetFrom(), held, func(pack *blockpb.Pack) {
-		page.Packs = append(page.Packs, withoutBlocks(pack))
-	})
-	if page.Next = bytes.TrimPrefix(next, []byte{byLayouts}); len(page.Next) == 0 {
-		page.Packs = append(page.Packs, neededFallbacks(rows, held)...)
+	held := func(shard *blockpb.Shard) bool {
+		return shard.Node == q.GetNode() || slices.Contains(q.GetMoreNodes(), shard.Node)
+	}
+	from, pastPacks := bytes.CutPrefix(q.GetFrom(), []byte{amongFallbacks})
+	if !pastPacks {
+		next := pageByLayouts(rows, from, held, func(pack *blockpb.Pack) {
+			page.Packs = append(page.Packs, withoutBlocks(pack))
+		})
+		if page.Next, from = bytes.TrimPrefix(next, []byte{byLayouts}), nil; len(page.Next) > 0 {
+			return page
+		}
+	}
+	s := &surveyor{Survey: &pb.Survey{Fallbacks: from, MostBytes: math.MaxUint64}, rows: rows}
+	if page.Fallbacks = s.fallbacks(nil, held); len(page.Fallbacks.Next) > 0 {
+		page.Next = textKey(amongFallbacks, page.Fallbacks.Next)
 	}
 	return page
 }

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
@@ -185,6 +186,13 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 		}
 		row := known.named(t.rows, b.Sha256)
 		found.Places = append(found.Places, &blockpb.Place{Block: b, Pack: readPack(t.rows, row.Pack).Pack, Offset: row.Offset, SliceHashes: row.SliceHashes})
+	}
+	if q.Fallbacks && len(found.Places) > 0 && t.header.Fallbacks > 0 {
+		first := found.Places[0]
+		found.Fallbacks = fallbackPlaces(t.rows, func(hash []byte) bool { return bytes.Equal(hash, first.Block.Sha256) })
+		for _, place := range found.Fallbacks {
+			place.SliceHashes = first.SliceHashes
+		}
 	}
 	return found, nil
 }

@@ -191,6 +191,7 @@ func (s *sim) relieving(mostBytes uint64) *pb.Command {
 				return !bytes.HasPrefix(found.Key, idKey(tableFallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
 			})
 			s.checkOnDisks(own)
+			s.reachIf(len(own.Pack.Shards) < len(place.Pack.Shards), "fallback was repaired")
 		}
 		relieve.Keys = append(relieve.Keys, found.Key)
 	}
@@ -202,7 +203,9 @@ func (s *sim) relieving(mostBytes uint64) *pb.Command {
 
 func (s *sim) relieveSome() {
 	if relieve := s.relieving(oneOf[uint64](s, 1, 1<<20)); relieve != nil {
+		before := s.machine.header.Fallbacks
 		s.send(relieve)
+		s.reachIf(s.machine.header.Fallbacks < before, "fallback ended")
 	}
 }
 

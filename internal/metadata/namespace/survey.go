@@ -38,7 +38,7 @@ func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, answer *pb.Answer) 
 	case q.GetWeak() != nil:
 		answer.Weak, answer.Error = s.weak(h)
 	case q != nil && q.Fallbacks != nil:
-		answer.Fallbacks = s.fallbacks(h.Settings)
+		answer.Fallbacks = s.fallbacks(h.Settings, func(*blockpb.Shard) bool { return true })
 	default:
 		s.rewritable(h)
 	}

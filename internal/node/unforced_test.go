@@ -1,0 +1,100 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/node"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+// linkFromOutside lets a test speak to the nodes as one of them would.
+func (o *outage) linkFromOutside(via string) (*transport.Net, *cluster.Cache) {
+	maps := cluster.NewCache()
+	maps.Merge(o.greet(o.nodes[via], o.id).GetDelta())
+	net := transport.New(transport.Config{
+		ClusterID: o.id, Self: transport.Peer{Node: 99, Incarnation: 1}, Dial: o.dialler(tester),
+		Address: func(node uint32) (string, bool) { return maps.Map().Node(node).GetAddress(), true },
+	})
+	o.t.Cleanup(net.Close)
+	return net, maps
+}
+
+func (o *outage) awaitRootWaitingFor(via, name string) {
+	c := o.client(o.nodes[via])
+	o.await("the root waits", func() bool {
+		status, _ := c.Status(o.t.Context())
+		return slices.ContainsFunc(status.Problems, func(p client.Problem) bool {
+			return p.Code == "GROUP_WAITING" && strings.Contains(p.Message, "(root) for ") && strings.Contains(p.Message, name)
+		})
+	})
+}
+
+// The second voter has leave to give up its replicas, so the root would refuse to remove the first.
+func TestARemovalThatTheRootWouldRefuseIsRefusedBeforeItDoesWithoutTheNode(t *testing.T) {
+	o := newOutage(t, "abcab")
+	gone, damaged, via := o.voters[0], o.voters[1], o.voters[2]
+	disks := o.end(true, damaged)
+	net, maps := o.linkFromOutside(via)
+	root := meta.NewClient(net, maps)
+	o.await("the root gives leave", func() bool {
+		_, _ = root.Refresh(t.Context())
+		record := maps.Map().NodeNamed(damaged)
+		update := &clusterpb.UpdateNode{Id: record.Id, Incarnation: record.Incarnation, SeenEpoch: record.Epoch, SettingAside: new(true)}
+		_, err := root.Root(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_UpdateNode{UpdateNode: update}})
+		return err == nil
+	})
+	// A later entry has the first on every disk as committed.
+	_, err := o.client(o.nodes[via]).CreateNamespace(t.Context(), "later", copiesOn(2))
+	must(t, err)
+	disks = append(disks, o.end(false, append(o.nonVoters(), gone, via)...)...)
+	o.run(slices.DeleteFunc(slices.Clone(disks), func(disk node.Config) bool { return disk.Name == gone })...)
+	o.awaitRootWaitingFor(via, gone)
+	o.await("the gateway knows of the leave", func() bool { return o.mapAt(o.nodes[via]).NodeNamed(damaged).GetSettingAside() })
+	o.await("the removal is refused for the sake of the majority", func() bool {
+		_, err := o.client(o.nodes[via]).RemoveNode(t.Context(), gone, client.RemoveOptions{})
+		if code := client.Code(err); err == nil || code != client.Conflict && code != client.Unavailable {
+			t.Fatalf("the root has done without the node: %v", err)
+		}
+		return strings.Contains(fmt.Sprint(err), "would lose its majority for good")
+	})
+	o.run(*diskOf(disks, gone))
+	o.commit(gone)
+}
+
+// Each word is that of a `node rm` without --force, which was judged while the other node still answered.
+func TestTheRootFinishesNoRemovalThatCostsAMajorityUnlessItWasForced(t *testing.T) {
+	o := newOutage(t, "abcab")
+	pair, via := o.voters[:2], o.voters[2]
+	disks := o.end(true, o.everyone()...)
+	o.run(slices.DeleteFunc(slices.Clone(disks), func(disk node.Config) bool { return slices.Contains(pair, disk.Name) })...)
+	o.awaitRootWaitingFor(via, pair[0])
+	net, maps := o.linkFromOutside(via)
+	members := func() []string {
+		m := o.mapAt(o.nodes[via])
+		return slices.DeleteFunc(slices.Clone(pair), func(name string) bool {
+			record := m.NodeNamed(name)
+			return m.Epoch() > 0 && (record == nil || record.Removed)
+		})
+	}
+	o.await("one is removed", func() bool {
+		for _, name := range pair {
+			rollback.GiveUp(t.Context(), net, maps.Map(), cluster.Peer(maps.Map().NodeNamed(name)), false)
+		}
+		return len(members()) < 2
+	})
+	o.expectNoAnswer(via)
+	left := members()
+	if len(left) == 0 {
+		t.Fatal("two of the namespace's three voters were removed, and nobody gave --force")
+	}
+	o.run(*diskOf(disks, left[0]))
+	o.commit(via)
+}

@@ -1,0 +1,18 @@
+# Bug. `ok-to-stop` missed a loss that nothing had reported
+
+**How it showed.** Two of a file's three copies were gone, and their stores had not noticed. `ok-to-stop` allowed the third to stop. So it did for the only copy of a block in a fallback.
+
+**Cause.** It went by rows, which say where shards were put.
+
+**Fix.** If the rows have nothing against the stop, the other stores read their shards of each pack on the nodes, as for [`node rm`](bug-11-last-copy.md). A pack that cannot be read even with the nodes forbids nothing.
+A store reports what it finds, so repair follows, and the stop is then allowed.
+
+A large node cannot be read within a request, and a bound would either miss losses or forbid every restart. So the reading outlasts the request (`admin/sounding.go`). After 20 s the answer is no, with the reason,
+and the next request to that gateway goes on waiting. It is dropped if nobody asks for five minutes. After a reading of over 2 s, the roll call and the rows are gone through again.
+
+What remains is a loss after a store has read its shard.
+
+**Tests.** `TestOkToStopSeesALossThatNothingHasReported` and `TestOkToStopSeesALastCopyInAFallback` in `internal/fleet/admin`. Without the fix both allow the stop. `TestASoundingOutlastsARequestAndItsAnswerIsGivenOnce` is for the long reading.
+
+**Cost**, not measured. Each yes has all the other shards of the node's packs read: twice what it holds for three copies, and eight times for a 6+3 stripe, at no set pace. A rolling restart of full nodes takes that much longer.
+Protocol: `ListHeld.more_nodes`. A leader of an older build lists only the first node's packs.
