@@ -2662,7 +2662,7 @@ type Held struct {
 	Next  []byte          `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How far the replica that answered had applied its log.
 	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
-	// The fallbacks that have such a shard and a living block. They follow the last pack, so none that becomes one is missed.
+	// The fallbacks that have such a shard. They follow the last pack, so none that becomes one is missed.
 	Fallbacks     *Fallbacks `protobuf:"bytes,175,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
