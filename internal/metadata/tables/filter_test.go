@@ -1,0 +1,142 @@
+package tables
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// filteredKeys are many more than the generations in memory hold, so most rows are in Pebble alone, behind the filter.
+const filteredKeys = 20_000
+
+// everyRow checks a reader by a lookup of every key that there could be, and by a scan, as a digest or a snapshot makes it.
+func (m model) everyRow(t *testing.T, r *Reader) {
+	for i := range filteredKeys {
+		want, has := m[string(name(i))]
+		if got := (&consensuspb.Entry{}); r.Get(name(i), got) != has || string(got.Data) != want {
+			t.Errorf("in group %d %q is %q, want %q (%v)", r.Group(), name(i), got.Data, want, r.Err())
+			return
+		}
+	}
+	scanned, c := model{}, r.Scan(nil, []byte{endOfKeys})
+	defer c.Close()
+	for ; c.Valid(); c.Next() {
+		var e consensuspb.Entry
+		c.Read(&e)
+		scanned[string(c.Key())] = string(e.Data)
+	}
+	if !maps.Equal(scanned, m) || r.Err() != nil {
+		t.Errorf("a scan of group %d has %d rows, want %d (%v)", r.Group(), len(scanned), len(m), r.Err())
+	}
+}
+
+// scatter commits changes all over the keys. Like a state machine, it reads each row before it changes it.
+func (h *history) scatter(t *testing.T, db *DB, group uint64, random *rand.Rand) {
+	b, m := db.Batch(group), maps.Clone(h.states[h.newest()])
+	defer b.Close()
+	for range 1 << random.IntN(10) {
+		i := random.IntN(filteredKeys)
+		want, has := m[string(name(i))]
+		if got := (&consensuspb.Entry{}); b.Get(name(i), got) != has || string(got.Data) != want {
+			t.Errorf("in a batch of group %d %q is %q, want %q (%v)", group, name(i), got.Data, want, b.Err())
+		}
+		switch n := random.IntN(1000); {
+		case n < 700:
+			m[string(name(i))] = strconv.Itoa(random.Int())
+			b.Put(name(i), row(m[string(name(i))]))
+		case n < 998:
+			delete(m, string(name(i)))
+			b.Delete(name(i))
+		default:
+			end := i + random.IntN(1000)
+			for j := i; j < end; j++ {
+				delete(m, string(name(j)))
+			}
+			b.DeleteRange(name(i), name(end))
+		}
+	}
+	h.add(m)
+	b.Put([]byte(stateKey), row(m[stateKey]))
+	must(t, b.Commit())
+}
+
+// copyFrom imports another group's rows from a view, as a snapshot does.
+func (h *history) copyFrom(t *testing.T, db *DB, group uint64, other *history, from uint64) {
+	r, im := db.View(from), db.Import(group)
+	defer r.Close()
+	defer im.Close()
+	m := maps.Clone(other.state(stateOf(r)))
+	h.add(m)
+	must(t, im.Put([]byte(stateKey), row(m[stateKey])))
+	c := r.Scan([]byte{1}, []byte{endOfKeys})
+	defer c.Close()
+	for ; c.Valid(); c.Next() {
+		must(t, im.PutRaw(c.Key(), c.Raw()))
+	}
+	must(t, im.Commit(t.Context()))
+	h.flushed = h.newest()
+}
+
+// A filter that lacks a key of Pebble's would hide its row from lookups, and lose its deletion.
+func TestFiltersHideNoRowWhileTheyAreRenewedBesideWriteBacksAndImports(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			fs, random := disktest.New(), rand.New(rand.NewPCG(seed, 2))
+			groups := []*history{{states: []model{{}}}, {states: []model{{}}}, {states: []model{{}}}}
+			filtered := 0
+			for range 3 {
+				db := open(t, Options{FS: fs, GenerationBytes: 8 << 10 << seed})
+				for group, h := range groups {
+					h.recover(t, db, uint64(group))
+				}
+				var done atomic.Bool
+				var others sync.WaitGroup
+				others.Go(func() {
+					for group := 0; !done.Load() && !t.Failed(); group = (group + 1) % len(groups) {
+						r := db.View(uint64(group))
+						groups[group].state(stateOf(r)).everyRow(t, r)
+						r.Close()
+					}
+				})
+				for i, group := 0, 0; i < 100 && !t.Failed(); i++ {
+					// The others are often idle for so long that they give their filters up.
+					if random.IntN(10) == 0 {
+						group = random.IntN(len(groups))
+					}
+					h, id := groups[group], uint64(group)
+					switch n := random.IntN(100); {
+					case n < 3:
+						h.copyFrom(t, db, id, groups[(group+1)%len(groups)], (id+1)%uint64(len(groups)))
+					case n < 4:
+						must(t, db.Erase(id))
+						h.add(model{})
+						put(t, db, id, stateKey+"="+strconv.Itoa(h.newest()))
+						h.erased = h.newest()
+					default:
+						h.scatter(t, db, id, random)
+					}
+					// As if so many lookups had been in vain that a new filter is due at once.
+					r := db.View(id)
+					if r.filter != nil {
+						filtered++
+					}
+					r.misses += uint64(random.IntN(2)) << 20
+					r.Close()
+				}
+				fs = fs.PowerLoss(random.IntN(2)*50, random.Uint64())
+				done.Store(true)
+				others.Wait()
+				_ = db.Close()
+			}
+			t.Logf("%d of 300 steps ended with a filter", filtered)
+		})
+	}
+}
