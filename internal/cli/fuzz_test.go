@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/cite"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 // FuzzArguments wants what a flag accepts to mean what it says, with no overflow, and any path to take one line of a
@@ -18,6 +19,9 @@ import (
 func FuzzArguments(f *testing.F) {
 	for _, text := range []string{"64MiB", "8388607 TiB", "30d", "1h30m", "6+3", "5-9", "-3", "7-", "v42", "varve://tiles@txn-a/a b\\\n", "tiles@v1"} {
 		f.Add(text)
+	}
+	for _, ref := range []string{"fix", "fix~0", "fix~1", "v1", "~1", "2027-06-01"} {
+		f.Add("varve://tiles@" + ref)
 	}
 	digits, escape := regexp.MustCompile(`^\d+`), regexp.MustCompile(`\\0[0-7]{3}`)
 	f.Fuzz(func(t *testing.T, text string) {
@@ -40,7 +44,10 @@ func FuzzArguments(f *testing.F) {
 			t.Fatalf("it is read as %+v", s)
 		}
 		if a, err := parseTarget(text); err == nil && a.Ref != "" && !a.InTransaction() {
-			t.Fatalf("%v may be written", a)
+			// A branch has a bare name, which only the cluster can tell from a snapshot's.
+			if ref, err := names.ParseRef(a.Ref); err != nil || ref != (names.Ref{Snapshot: a.Ref}) {
+				t.Fatalf("%v may be written", a)
+			}
 		}
 		if v, err := parseVersion(text); err == nil && strings.TrimLeft(text, "v0") != strings.TrimLeft(fmt.Sprint(v), "0") {
 			t.Fatalf("it is read as version %d", v)
