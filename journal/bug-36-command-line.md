@@ -10,3 +10,7 @@ All four had been fixed by 97a8a78. Each change was taken out again, to see its 
 | Ctrl-C blamed the cluster. | `app.interrupted`, in `cli/report.go` | `TestATransferThatIsKilledHalfWayGoesOnWhereItStopped`: "`varve status` shows what is down" |
 
 **Cost.** A rollback of a folder makes up to three more reads.
+
+**Attacked.** The fix for Ctrl-C said "Nothing was applied" of every command. That was false of a `node drain` that was only waiting, and of a `sync --delete` downwards that had deleted files.
+Each now says what stands (`TestCtrlCDoesNotDenyADrainThatGoesOn`, `TestCtrlCDoesNotDenyWhatASyncDownwardsHasDeleted`). The other three fixes held, against names such as `a~1/x` beside `a` and `a/b`, and rollbacks of
+paths that are files or absent; that of `stat` was only read.

@@ -47,6 +47,8 @@ type app struct {
 	writes bool
 	// interrupted is set if a signal has ended the command, for which the cluster is not to blame.
 	interrupted bool
+	// afterInterrupt replaces the advice at a signal, once the command has done something that stands.
+	afterInterrupt string
 	// onContest is the advice for a commit that has lost on some paths.
 	onContest string
 	// rawOutput is set once a file's bytes are on standard output, where an error must then not follow.

@@ -56,6 +56,7 @@ func (a *app) drainCommand() *cobra.Command {
 				return a.print(map[string]bool{"draining": !cancel}, func(p page) { p.line(text, args[0]) })
 			}
 			a.writes = false // The drain stands, whatever becomes of the wait.
+			a.afterInterrupt = "The drain goes on. Repeat the command to wait for it, or add --cancel to stop it."
 			drain, err := a.awaitDrain(ctx, c, args[0])
 			if err != nil {
 				return err

@@ -58,7 +58,8 @@ func (a *app) report(err error) int {
 	case a.interrupted && e.Code == errs.Unknown:
 		out.Message = "interrupted: " + e.Message
 	case a.interrupted && (e.Code == errs.Unavailable || e.Code == errs.Overloaded):
-		out.Message, out.Advice, out.RetryAfterMs = "interrupted", "Nothing was applied. Repeat the command, and a large transfer goes on where it stopped.", 0
+		out.Message, out.RetryAfterMs = "interrupted", 0
+		out.Advice = cmp.Or(a.afterInterrupt, "Nothing was applied. Repeat the command, and a large transfer goes on where it stopped.")
 	}
 	for _, p := range e.Paths {
 		out.Paths = append(out.Paths, pathJSON{p.Path, p.Version})

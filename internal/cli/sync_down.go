@@ -22,7 +22,9 @@ import (
 
 // syncDown makes a folder on this machine like one in a namespace.
 func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir string, s *syncer) error {
-	a.writes = false
+	if a.writes = false; !s.dryRun {
+		a.afterInterrupt = "The folder may have been changed in part. Repeat the command, and it goes on where it stopped."
+	}
 	from, err := client.ParseAddress(address)
 	if err != nil {
 		return err
