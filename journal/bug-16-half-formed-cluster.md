@@ -11,3 +11,5 @@ after which the leader moves every weaker block.
 `TestRaisingProtectionRecodesWhatANamespaceHasAndStatusWarnsUntilThen` if a raise is not noted.
 
 **Cost.** None now. A small cluster's owner must name a protection.
+
+**Attacked.** The refusal of the default held. A raise could still end with weak blocks, in [two ways](bug-new-raise-ends-early.md), which are fixed.

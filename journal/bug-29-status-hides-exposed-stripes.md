@@ -10,3 +10,6 @@ protection, and those from before the settings were changed back. The weakest pa
 **Test.** `TestStatusTellsOfStripesThatAZoneDestroys` in `internal/node`.
 
 **Cost.** One seek for each scheme in each census, and a new field in its answer.
+
+**Attacked, and broken once.** When a store joined in a third zone, `status` said ok until the namespace had heard of it: the map had zones enough, and the log did not yet count the stripes as crowded.
+The census now also says whether the log's own zones are too few (`Counted.too_few_zones`, a new field), and the warning stays that long. The test is `TestStatusIsNeverOKWhileStripesWaitToMoveIntoANewZone`.

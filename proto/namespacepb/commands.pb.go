@@ -3575,9 +3575,11 @@ type Weak struct {
 	// For each place, what it should be.
 	Schemes []*varvepb.Scheme `protobuf:"bytes,1,rep,name=schemes,proto3" json:"schemes,omitempty"`
 	// Where to go on. Absent at the end.
-	Next          *PackOffset       `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	RaisedIndex   uint64            `protobuf:"varint,3,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
-	Settings      *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	Next        *PackOffset       `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	RaisedIndex uint64            `protobuf:"varint,3,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
+	Settings    *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Some packs may be weaker than the settings ask, and stay since a zone would destroy stronger ones.
+	AwaitsZones   bool `protobuf:"varint,226,opt,name=awaits_zones,json=awaitsZones,proto3" json:"awaits_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3638,6 +3640,13 @@ func (x *Weak) GetSettings() *varvepb.Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Weak) GetAwaitsZones() bool {
+	if x != nil {
+		return x.AwaitsZones
+	}
+	return false
 }
 
 // Recodable is a span of logged time in which packs entered.
@@ -4788,7 +4797,9 @@ type Counted struct {
 	// Of the degraded packs.
 	MissingShards uint64 `protobuf:"varint,25,opt,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	// Every scheme that some pack has. A commit may ask for its own, and a change of the settings leaves old packs as they are.
-	Schemes       []*varvepb.Scheme `protobuf:"bytes,65,rep,name=schemes,proto3" json:"schemes,omitempty"`
+	Schemes []*varvepb.Scheme `protobuf:"bytes,65,rep,name=schemes,proto3" json:"schemes,omitempty"`
+	// The zones that its log has been told of are too few for one of its packs' schemes. The map may have more by now.
+	TooFewZones   bool `protobuf:"varint,225,opt,name=too_few_zones,json=tooFewZones,proto3" json:"too_few_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4954,6 +4965,13 @@ func (x *Counted) GetSchemes() []*varvepb.Scheme {
 		return x.Schemes
 	}
 	return nil
+}
+
+func (x *Counted) GetTooFewZones() bool {
+	if x != nil {
+		return x.TooFewZones
+	}
+	return false
 }
 
 type Fallbacks_Found struct {
@@ -5294,12 +5312,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"PackOffset\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xb6\x01\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xda\x01\n" +
 	"\x04Weak\x12*\n" +
 	"\aschemes\x18\x01 \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12/\n" +
 	"\x04next\x18\x02 \x01(\v2\x1b.varve.namespace.PackOffsetR\x04next\x12!\n" +
 	"\fraised_index\x18\x03 \x01(\x04R\vraisedIndex\x12.\n" +
-	"\bsettings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\bsettings\"\x82\x02\n" +
+	"\bsettings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\"\n" +
+	"\fawaits_zones\x18\xe2\x01 \x01(\bR\vawaitsZones\"\x82\x02\n" +
 	"\tRecodable\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x1b\n" +
 	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x120\n" +
@@ -5410,7 +5429,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rplaces_offset\x18\x06 \x01(\x04R\fplacesOffset\x12\x18\n" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
-	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x97\x05\n" +
+	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xbc\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -5435,7 +5454,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0frecodable_bytes\x18\x17 \x01(\x04R\x0erecodableBytes\x12&\n" +
 	"\fleast_margin\x18\x18 \x01(\x11H\x00R\vleastMargin\x88\x01\x01\x12%\n" +
 	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
-	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemesB\x0f\n" +
+	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12#\n" +
+	"\rtoo_few_zones\x18\xe1\x01 \x01(\bR\vtooFewZonesB\x0f\n" +
 	"\r_least_marginJ\x04\b\x03\x10\x04*@\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_WAIT\x10\x00\x12\x10\n" +

@@ -1609,6 +1609,7 @@ func (m *Weak) CloneVT() *Weak {
 	r := new(Weak)
 	r.Next = m.Next.CloneVT()
 	r.RaisedIndex = m.RaisedIndex
+	r.AwaitsZones = m.AwaitsZones
 	if rhs := m.Schemes; rhs != nil {
 		tmpContainer := make([]*varvepb.Scheme, len(rhs))
 		for k, v := range rhs {
@@ -2134,6 +2135,7 @@ func (m *Counted) CloneVT() *Counted {
 	r.RawBytes = m.RawBytes
 	r.RecodableBytes = m.RecodableBytes
 	r.MissingShards = m.MissingShards
+	r.TooFewZones = m.TooFewZones
 	if rhs := m.HeldWidest; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Scheme }); ok {
 			r.HeldWidest = vtpb.CloneVT()
@@ -6034,6 +6036,18 @@ func (m *Weak) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsZones {
+		i--
+		if m.AwaitsZones {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Settings != nil {
 		if vtmsg, ok := interface{}(m.Settings).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -7466,6 +7480,18 @@ func (m *Counted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TooFewZones {
+		i--
+		if m.TooFewZones {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Schemes) > 0 {
 		for iNdEx := len(m.Schemes) - 1; iNdEx >= 0; iNdEx-- {
@@ -9366,6 +9392,9 @@ func (m *Weak) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AwaitsZones {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9979,6 +10008,9 @@ func (m *Counted) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TooFewZones {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18456,6 +18488,26 @@ func (m *Weak) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 226:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsZones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsZones = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22267,6 +22319,26 @@ func (m *Counted) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 225:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooFewZones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TooFewZones = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,7 +24,8 @@ func (r report) addProtection(counts []finding[*pb.Counted]) {
 		// What is at risk goes by the packs that it has as well, whatever the settings say now.
 		all := slices.Concat(schemes, c.answer.Schemes)
 		exposed := func(s *block.Scheme) bool { return block.ZoneLimit(s, zones) > max(1, int(s.GetParity())) }
-		crowded = appendIf(slices.ContainsFunc(all, exposed), crowded, name)
+		// Its packs count as crowded only once its log has heard of a new zone, so until then this warning stays.
+		crowded = appendIf(slices.ContainsFunc(all, exposed) || c.answer.TooFewZones, crowded, name)
 		unplaceable = appendIf(some(func(s *block.Scheme) bool { return block.Width(s) > total(zones) }), unplaceable, name)
 		if why := r.refusal(schemes, refusals); why != "" {
 			refusing, firstRefusal = append(refusing, name), cmp.Or(firstRefusal, why)

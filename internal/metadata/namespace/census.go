@@ -22,6 +22,7 @@ func census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
 	counted.StoredBytes, counted.PackBytes, counted.RawBytes, counted.RecodableBytes = h.StoredBytes, h.PackBytes, h.RawBytes, h.RecodableBytes
 	counted.Schemes = storedSchemes(rows)
 	said, told := newStores(q.GetStores()), loadStores(rows)
+	counted.TooFewZones = slices.ContainsFunc(counted.Schemes, func(s *block.Scheme) bool { return block.ZoneLimit(s, told.byZone) > max(1, int(s.Parity)) })
 	news := slices.ContainsFunc(q.GetStores(), func(store *pb.Store) bool {
 		known := told.byNode[store.Node]
 		return known.GetLayouts() > 0 && (store.Incarnation > known.Incarnation || store.Down && !known.Down)

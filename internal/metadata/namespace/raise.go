@@ -38,12 +38,31 @@ func stronger(settings *varvepb.Settings, stores *stores, row *pb.Pack, blockByt
 	return owed
 }
 
+// awaitsZones goes by the packs' schemes alone, and takes any of them to have blocks of every size.
+func awaitsZones(rows *tables.Reader, settings *varvepb.Settings, stores *stores) bool {
+	return slices.ContainsFunc(storedSchemes(rows), func(had *block.Scheme) bool {
+		return slices.ContainsFunc(block.SchemesInUse(settings), func(owed *block.Scheme) bool {
+			return owed.GetParity() > had.GetParity() && stores.exposes(had, owed)
+		})
+	})
+}
+
+// strongerInPass is stronger for the leader's pass, which also takes the queued copies that are older than the settings. A re-coding
+// of those into the stripe of that time may be on its way, and nothing would follow it if it arrived after the pass.
+func strongerInPass(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+	owed := stronger(h.Settings, stores, row, blockBytes)
+	if owed == nil && row.RecodableMs != 0 && row.Pack.GetId().GetLease() < h.SettingsIndex {
+		return stronger(h.Settings, stores, &pb.Pack{Pack: row.Pack}, blockBytes)
+	}
+	return owed
+}
+
 // weak goes through a page of the packs, and keeps those of their live blocks that should be stronger.
 // It does not get past a pack that only stores which are written off keep from that, since no pass would follow their return.
 func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	stores, from := loadStores(s.rows), s.Weak
 	allBack := stores.withNoneWrittenOff()
-	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex}
+	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, AwaitsZones: awaitsZones(s.rows, h.Settings, &stores)}
 	packs := s.rows.Scan(packKey(from.Pack), tables.After(tableKey(tablePacks)))
 	defer packs.Close()
 	for ; packs.Valid() && found.Next == nil; packs.Next() {
@@ -51,9 +70,9 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 		if packs.Read(row); samePack(start.Pack, from.Pack) {
 			start.Offset = from.Offset
 		}
-		schemeFor := func(bytes uint32) *block.Scheme { return stronger(h.Settings, &stores, row, bytes) }
+		schemeFor := func(bytes uint32) *block.Scheme { return strongerInPass(h, &stores, row, bytes) }
 		heldUp := func(bytes uint32) bool {
-			return schemeFor(bytes) == nil && stronger(h.Settings, &allBack, row, bytes) != nil
+			return schemeFor(bytes) == nil && strongerInPass(h, &allBack, row, bytes) != nil
 		}
 		waits := heldUp(1) || heldUp(block.MaxBytes)
 		if waits && len(s.places) == 0 {

@@ -2,16 +2,22 @@ package collect
 
 import (
 	"context"
+	"math"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-const raisingBytes = 32 << 20
+const (
+	raisingBytes = 32 << 20
+	zonesRest    = 3 * time.Second
+)
 
 // raising is how far a leader has got in a pass over the packs of a namespace whose protection was raised. A new leader
 // starts again, and soon steps over those that are done.
@@ -21,6 +27,8 @@ type raising struct {
 	index uint64
 	// unread counts the blocks that the pass had to leave as they were.
 	unread int
+	// incomplete says that it may have left some for want of zones. Once at its end, it asks only whether that is still so.
+	incomplete bool
 }
 
 func planRaising(p namespace.Progress, _ *state) *pb.Survey {
@@ -43,6 +51,7 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 	if pass.next == nil {
 		*pass = raising{index: answer.Weak.GetRaisedIndex()}
 	}
+	pass.incomplete = pass.incomplete || answer.Weak.GetAwaitsZones()
 	unread, err := r.moveWeak(ctx, ns, answer)
 	if err != nil {
 		return outcome{}, err
@@ -52,6 +61,13 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 	}
 	if pass.unread > 0 {
 		return outcome{}, errs.New(errs.Unavailable, "%d blocks of namespace %s cannot be read", pass.unread, ns.Name)
+	}
+	if pass.incomplete {
+		if !answer.Weak.GetAwaitsZones() || answer.Weak.GetRaisedIndex() != pass.index {
+			return outcome{more: true}, nil
+		}
+		pass.next = &pb.PackOffset{Pack: &blockpb.PackId{Lease: math.MaxUint64}}
+		return outcome{rest: zonesRest}, nil
 	}
 	// Doubt does no harm: at worst there is another pass.
 	_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: pass.index}}}, new(meta.Doubt))

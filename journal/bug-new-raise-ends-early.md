@@ -1,0 +1,14 @@
+# Bug. A raise of protection ended while blocks were weak
+
+Both were found by attacking the fix of [bug 16](bug-16-half-formed-cluster.md). Each left a block weaker than the settings for good, with `status` at `ok` (P87).
+
+**Too few zones.** With stores in two zones, a raise from two copies to 3+2 rightly left the copies, since only they survive a zone. But it then ended, and nothing followed when a third zone joined.
+Nor did the same `ns set` again. Now a survey says whether zones hold some stored scheme back, and such a pass does not end the raise. It asks every 3 s whether that is still so, and then makes another.
+
+**A re-coding on its way.** The pass left copies that were queued for re-coding to the re-coder. If that had read them before the raise, its stripe had the old parity, and a swap that arrives after the raise
+has ended is not looked at. Now the pass also takes the queued copies that are older than the settings, so the late swap finds them gone.
+
+**Tests.** `TestARaiseThatAZoneHeldBackGoesOnWhenThereIsAnother` in `internal/node`, and `TestARecodingFromBeforeARaiseLeavesNoWeakStripeAfterIt` in `namespace`.
+
+**Cost.** While zones are too few, `PROTECTION_RISING` stays beside `TOO_FEW_ZONES`, and the namespace has a query every 3 s. Small blocks that were queued at a raise are re-coded early.
+A survey's answer has a new field, `Weak.awaits_zones`. No entry applies differently, so a raise that has ended already is not taken up again: lower the settings and raise them anew.
