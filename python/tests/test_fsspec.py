@@ -193,3 +193,13 @@ def test_a_url_may_count_back(client, ns):
         client.put(f"{ns}/a", text)
     with fsspec.open(f"varve://{ns}@~1/a") as file:
         assert file.read() == b"1"
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_the_job_in_the_readme_can_be_run_again(ns):
+    with open("../README.md") as readme:
+        job = readme.read().split("```python\n")[1].split("```")[0].replace('"tiles"', repr(ns))
+    for replayed in (False, True):
+        names = {"job_id": "job", "data": b"a", "dataset": xarray.Dataset({"heat": ("day", [1, 2, 3])})}
+        exec(job, names)
+        assert (names["txn"].version, names["txn"].replayed) == (1, replayed)
