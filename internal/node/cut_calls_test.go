@@ -104,20 +104,35 @@ func (r *roughCalls) call(c *client.Client, caller int, message string) {
 			r.note(message, outcome, err, true)
 		}
 	case kind < 37:
-		if txn, err := c.Begin(ctx, "tiles", client.BeginOptions{}); err == nil {
-			if _, err := txn.Publish(ctx, []client.Change{client.Put("alone/"+message, client.Bytes([]byte(message))).IfAbsent()}, client.PublishOptions{}); err == nil {
-				outcome, err := txn.Commit(ctx, options)
-				r.note(message, outcome, err, false)
-			} else if client.Code(err) == client.Conflict {
-				r.t.Errorf("%s: %v", message, err)
-			}
-		}
+		r.transact(ctx, c, message)
 	case kind < 39:
 		outcome, err := c.Commit(ctx, "tiles", []client.Change{client.Copy("count", "large/"+strconv.Itoa(rand.IntN(100)))}, options)
 		r.note(message, outcome, err, false)
 	default:
 		outcome, err := c.Commit(ctx, "tiles", []client.Change{client.Copy("large/", "copied/").Recursive()}, options)
 		r.note(message, outcome, err, false)
+	}
+}
+
+// transact writes one path twice. A late copy of the first write must not undo the second.
+func (r *roughCalls) transact(ctx context.Context, c *client.Client, message string) {
+	txn, err := c.Begin(ctx, "tiles", client.BeginOptions{})
+	path := "alone/" + message
+	for _, change := range []client.Change{client.Put(path, client.Bytes([]byte("first"))), client.Put(path, client.Bytes([]byte("second")))} {
+		if err == nil {
+			_, err = txn.Publish(ctx, []client.Change{change}, client.PublishOptions{})
+		}
+	}
+	if err != nil {
+		return
+	}
+	outcome, err := txn.Commit(ctx, client.PublishOptions{Message: message})
+	if r.note(message, outcome, err, false); err != nil {
+		return
+	}
+	data, _, err := c.Read(ctx, client.Address{Namespace: "tiles", Path: path}, client.ReadOptions{})
+	if err == nil && string(data) != "second" || client.Code(err) == client.NotFound {
+		r.t.Errorf("%s reads %q, %v", path, data, err)
 	}
 }
 
