@@ -12,4 +12,4 @@ after which the leader moves every weaker block.
 
 **Cost.** None now. A small cluster's owner must name a protection.
 
-**Attacked.** The refusal of the default held. A raise could still end with weak blocks, in [two ways](bug-new-raise-ends-early.md), which are fixed.
+**Attacked.** Reading found no way round the refusal of the default. A raise could still end with weak blocks, in [two ways](bug-new-raise-ends-early.md), which are fixed.
