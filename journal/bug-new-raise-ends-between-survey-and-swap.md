@@ -7,7 +7,8 @@ Compaction could do the same. While stores were written off it could move a weak
 
 **Cause.** [The earlier fix](bug-new-raise-ends-beside-written-off-stores.md) looked only at the packs that a survey came upon, as the stores were at that moment.
 
-**Fix.** A swap's result says if it has held a block back, and the pass then does not go on. A pass does not end while the namespace has any pack of a scheme that written-off stores hold up. And one during which stores have come or gone is followed by another.
+**Fix.** A swap's result says if it has held a block back, and the pass then does not go on. A pass [does not end the raise](bug-new-raise-ends-early.md) if one of its surveys finds that zones hold a stored scheme back, wherever such packs lie.
+For what happens between its surveys, a pass during which stores have come or gone is followed by another.
 
 **Tests.** `TestARaiseOutlastsAStoreThatIsWrittenOffBetweenItsSurveyAndItsSwap` and `TestAPassDoesNotEndARaiseIfAStoreWasWrittenOffAndCameBackBetweenItsPages` in `internal/upkeep/collect`, and `TestARaiseWaitsAlsoForAWeakPackThatLiesBehindThePass` in `internal/metadata/namespace`. Without the fix the raise can end in each.
 

@@ -70,7 +70,7 @@ func TestARaiseWaitsAlsoForAWeakPackThatLiesBehindThePass(t *testing.T) {
 	swap := &pb.Swap{Packs: []*blockpb.Pack{b.pack(change.Blocks, 1, 2, 5)}, From: []*blockpb.PackId{old.Id}}
 	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_Swap{Swap: swap}}).Error, "")
 	answer := b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{Pack: old.Id}}}})
-	if answer.Error.GetCode() != errs.Unavailable && b.machine.header.RaisedIndex == began {
+	if !answer.Weak.GetAwaitsZones() && b.machine.header.RaisedIndex == began {
 		t.Fatalf("a pass could end while the block has three copies: %v", answer)
 	}
 }
