@@ -12,5 +12,9 @@ takes such a file along, as if it had been lost a moment later, and the merge's 
 
 **The cost.** Such a job reads its folder twice, and the branch is busy for that much longer (not measured). Entries apply differently, and a job has two new fields.
 
-**What is left.** The request is still answered when it is accepted, before the trial. If that fails, it is the branch's next write or merge that is told, once. To answer later needs a write that waits
-in the log as a large commit does, which was not attempted. The first test marks this as the known bug `large-change-accepted`.
+**The answer came too soon.** The request was still acknowledged when it was accepted. If the job then failed, a branch told its next write, and a transaction ended with all that it held.
+Now the write waits in the log, as a large commit does (`waiters.go`): every attempt under its ID, and `Settle`, get `unknown` with `in_progress` until the job ends, and then its outcome. Clients knew that answer already.
+A transaction's job has the trial too, and a move claims its folder only once it is done, so a refused one leaves no trace.
+`TestALargeMoveInATransactionIsAnsweredByWhatBecameOfIt` failed without this, and `waiters_test.go` has lost files, aborts, restarts and old IDs.
+
+**What that cost.** The caller waits for the job, and a transaction's reads its folder twice (not measured). `Commit.awaited` and `Job.waiter` are new. An entry without the first applies as it did.

@@ -212,7 +212,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	piece.Call = p.to.Call
+	piece.Call, piece.Awaited = p.to.Call, p.to.Transaction != ""
 	if p.upload != nil {
 		p.upload.dropIntake()
 	}

@@ -672,7 +672,9 @@ type Commit struct {
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	// For a client that has no request IDs, but names each call and keeps the name through its retries. The same changes
 	// under the same name are applied once.
-	Call          []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	Call []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	// If a write to a client's transaction becomes a job, its request is answered when that ends. Only older logs lack this.
+	Awaited       bool `protobuf:"varint,195,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +763,13 @@ func (x *Commit) GetCall() []byte {
 		return x.Call
 	}
 	return nil
+}
+
+func (x *Commit) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
@@ -5060,7 +5069,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xc4\x02\n" +
+	"\x02op\"\xdf\x02\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -5071,7 +5080,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\vtransaction\x18\b \x01(\tR\vtransaction\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x13\n" +
-	"\x04call\x18\x9b\x01 \x01(\fR\x04callJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x12\x19\n" +
+	"\aawaited\x18\xc3\x01 \x01(\bR\aawaitedJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +

@@ -294,6 +294,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Protection = m.Protection
 	r.Transaction = m.Transaction
 	r.SeekFrom = m.SeekFrom
+	r.Awaited = m.Awaited
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -2805,6 +2806,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.Call) > 0 {
 		i -= len(m.Call)
@@ -8029,6 +8042,9 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Awaited {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11561,6 +11577,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				m.Call = []byte{}
 			}
 			iNdEx = postIndex
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

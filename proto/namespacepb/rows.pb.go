@@ -1988,9 +1988,10 @@ type Job struct {
 	// As in a command's Change.
 	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// A branch outlives a job that fails, and so must not be left with half of it. Its copy, move or restore is first
-	// planned to the end without writing anything. Once it has passed that trial, nothing stops it.
-	OnTrial       bool `protobuf:"varint,120,opt,name=on_trial,json=onTrial,proto3" json:"on_trial,omitempty"`
-	Passed        bool `protobuf:"varint,121,opt,name=passed,proto3" json:"passed,omitempty"`
+	// planned to the end without writing anything. Once it has passed that trial, nothing stops it. So it is for any job that has a waiter.
+	OnTrial       bool    `protobuf:"varint,120,opt,name=on_trial,json=onTrial,proto3" json:"on_trial,omitempty"`
+	Passed        bool    `protobuf:"varint,121,opt,name=passed,proto3" json:"passed,omitempty"`
+	Waiter        *Waiter `protobuf:"bytes,195,opt,name=waiter,proto3" json:"waiter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2061,75 @@ func (x *Job) GetPassed() bool {
 	return false
 }
 
+func (x *Job) GetWaiter() *Waiter {
+	if x != nil {
+		return x.Waiter
+	}
+	return nil
+}
+
+// Waiter is a client's write that is answered when its job ends.
+type Waiter struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *varvepb.RequestId     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// As it was asked for, which is what fingerprints go by.
+	Change        *varvepb.Change `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	Call          []byte          `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiter) Reset() {
+	*x = Waiter{}
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiter) ProtoMessage() {}
+
+func (x *Waiter) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
+func (*Waiter) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Waiter) GetRequest() *varvepb.RequestId {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Waiter) GetChange() *varvepb.Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Waiter) GetCall() []byte {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 // Intent is a transaction's write to a path, or without a file its deletion.
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2092,7 +2162,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2174,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2187,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Intent) GetFile() *File {
@@ -2222,7 +2292,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2304,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2317,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -2310,7 +2380,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2392,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2405,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -2463,7 +2533,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2545,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2558,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -2516,7 +2586,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2598,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2611,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -2750,13 +2820,18 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_SPILL\x10\x01\x12\x12\n" +
-	"\x0eKIND_READ_ONLY\x10\x02\"\x86\x01\n" +
+	"\x0eKIND_READ_ONLY\x10\x02\"\xb8\x01\n" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x19\n" +
 	"\bon_trial\x18x \x01(\bR\aonTrial\x12\x16\n" +
-	"\x06passed\x18y \x01(\bR\x06passed\"\xe9\x02\n" +
+	"\x06passed\x18y \x01(\bR\x06passed\x120\n" +
+	"\x06waiter\x18\xc3\x01 \x01(\v2\x17.varve.namespace.WaiterR\x06waiter\"u\n" +
+	"\x06Waiter\x12-\n" +
+	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +
+	"\x06change\x18\x02 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
+	"\x04call\x18\x03 \x01(\fR\x04call\"\xe9\x02\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +
@@ -2818,7 +2893,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -2840,51 +2915,56 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Lease)(nil),                 // 17: varve.namespace.Lease
 	(*Transaction)(nil),           // 18: varve.namespace.Transaction
 	(*Job)(nil),                   // 19: varve.namespace.Job
-	(*Intent)(nil),                // 20: varve.namespace.Intent
-	(*Fate)(nil),                  // 21: varve.namespace.Fate
-	(*Store)(nil),                 // 22: varve.namespace.Store
-	(*Outcomes)(nil),              // 23: varve.namespace.Outcomes
-	(*Key)(nil),                   // 24: varve.namespace.Key
-	(*varvepb.Settings)(nil),      // 25: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 26: varve.block.PackId
-	(*blockpb.Block)(nil),         // 27: varve.block.Block
-	(*Object)(nil),                // 28: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 29: varve.block.Pack
-	(*varvepb.Error)(nil),         // 30: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 31: varve.v1.CommitOptions
-	(*Upload)(nil),                // 32: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 33: varve.v1.Change
-	(*Completion)(nil),            // 34: varve.namespace.Completion
+	(*Waiter)(nil),                // 20: varve.namespace.Waiter
+	(*Intent)(nil),                // 21: varve.namespace.Intent
+	(*Fate)(nil),                  // 22: varve.namespace.Fate
+	(*Store)(nil),                 // 23: varve.namespace.Store
+	(*Outcomes)(nil),              // 24: varve.namespace.Outcomes
+	(*Key)(nil),                   // 25: varve.namespace.Key
+	(*varvepb.Settings)(nil),      // 26: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 27: varve.block.PackId
+	(*blockpb.Block)(nil),         // 28: varve.block.Block
+	(*Object)(nil),                // 29: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 30: varve.block.Pack
+	(*varvepb.Error)(nil),         // 31: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 32: varve.v1.CommitOptions
+	(*Upload)(nil),                // 33: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 34: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 35: varve.v1.RequestId
+	(*Completion)(nil),            // 36: varve.namespace.Completion
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	25, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	26, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	2,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
-	26, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	27, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
-	28, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
-	26, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	29, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	29, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	27, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	27, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	28, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
+	29, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
+	27, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	30, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	30, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	28, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	11, // 9: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	12, // 10: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	11, // 11: varve.namespace.Pin.version:type_name -> varve.namespace.Version
 	18, // 12: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 13: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
 	19, // 14: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	30, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	31, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	32, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	28, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	33, // 19: varve.namespace.Job.change:type_name -> varve.v1.Change
-	3,  // 20: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	30, // 21: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	34, // 22: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	31, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	32, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	33, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	29, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	34, // 19: varve.namespace.Job.change:type_name -> varve.v1.Change
+	20, // 20: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	35, // 21: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	34, // 22: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	3,  // 23: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	31, // 24: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	36, // 25: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -2893,14 +2973,14 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[19].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

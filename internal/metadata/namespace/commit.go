@@ -11,12 +11,12 @@ import (
 )
 
 // commit makes the next version, or nothing. Its cost follows what it changes.
-func (s step) commit(commit *pb.Commit) *pb.Result {
+func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := cmp.Or(checkCommit(commit), s.checkPacks(commit.GetPacks())); err != nil {
 		return failed(err)
 	}
 	if commit.Transaction != "" {
-		return s.stage(commit)
+		return s.stage(commit, id)
 	}
 	var fingerprint []byte
 	if commit.Options.GetIdempotencyKey() != "" || len(commit.Call) > 0 {

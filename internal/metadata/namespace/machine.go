@@ -211,7 +211,7 @@ func (m *Machine) Finish(batch *tables.Batch) {
 func (s step) serve(command *pb.Command) *pb.Result {
 	switch op := command.Op.(type) {
 	case *pb.Command_Commit:
-		return s.commit(op.Commit)
+		return s.commit(op.Commit, command.Request)
 	case *pb.Command_Begin:
 		return s.begin(op.Begin)
 	case *pb.Command_CommitTransaction:

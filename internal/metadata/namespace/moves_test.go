@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -71,13 +70,14 @@ func TestALargeMoveOnABranchIsDoneWholeOrNotAtAll(t *testing.T) {
 	b.wantVersion(b.writeToBranch(put("d/"+strings.Repeat("z", names.MaxPathBytes-2))), 0)
 	move := cp("d/", "longer/", true)
 	move.Change.Recursive, b.machine.pieceWork = true, 16
-	answer := b.writeToBranch(move)
+	command := b.awaitedWrite("work", move)
+	b.wantInProgress(b.apply(command))
 	b.finishLargeWork()
 	if b.locate("work", "d/0000").Error != nil || b.locate("work", "longer/0000").Error == nil {
 		t.Fatal("some of the files have moved, and the last cannot")
 	}
-	knownbug.Expect(t, "large-change-accepted", answer.Error == nil, "a large move on a branch is acknowledged, and only the next write hears that it was refused")
-	b.wantCode(b.writeToBranch(put("more")).Error, errs.Invalid)
+	b.wantCode(b.apply(command).Error, errs.Invalid)
+	b.wantVersion(b.writeToBranch(put("more")), 0)
 }
 
 func TestALargeMoveOnABranchGoesOnIfAFileIsLostHalfWay(t *testing.T) {

@@ -57,6 +57,9 @@ func (s step) once(command *pb.Command) *pb.Result {
 	if s.waitsToCommit(id) {
 		return failed(errStillChecking())
 	}
+	if s.waitsForJob(id) {
+		return failed(errStillWriting())
+	}
 	if err := s.checkRequest(command); err != nil {
 		return failed(err)
 	}
@@ -99,9 +102,19 @@ func (s step) recordLate(id *varvepb.RequestId, result *pb.Result) {
 
 func (s step) waitsToCommit(id *varvepb.RequestId) bool {
 	return slices.ContainsFunc(s.header.Committing, func(lease uint64) bool {
-		waiting := s.leases.open[lease].Transaction.Commit.RequestId
-		return waiting.BirthMs == id.BirthMs && bytes.Equal(waiting.Nonce, id.Nonce)
+		return sameRequest(s.leases.open[lease].Transaction.Commit.RequestId, id)
 	})
+}
+
+func (s step) waitsForJob(id *varvepb.RequestId) bool {
+	return slices.ContainsFunc(s.header.Working, func(lease uint64) bool {
+		waiter := waiterOf(s.leases.open[lease].Transaction)
+		return waiter != nil && sameRequest(waiter.Request, id)
+	})
+}
+
+func sameRequest(a, b *varvepb.RequestId) bool {
+	return a.BirthMs == b.BirthMs && bytes.Equal(a.Nonce, b.Nonce)
 }
 
 func errStillChecking() *errs.Error {

@@ -280,6 +280,7 @@ func (s *sim) write(ref string, changes ...*pb.Change) {
 		s.publish(&pb.Commit{Transaction: ref, Packs: commit.Packs, Protection: commit.Protection})
 		commit.Packs = nil
 	}
+	commit.Awaited = ref != "" && s.index()%2 == 0 // The rest are as in an older log.
 	s.publish(commit)
 }
 

@@ -42,7 +42,7 @@ func (s *sim) judgeRequest(command *pb.Command) *pb.Result {
 	id := command.Request
 	first, old := s.outcomes[string(id.Nonce)], id.BirthMs+outcomeLifeMs < s.nowMs
 	for _, t := range s.open {
-		if t.waiting != nil && alike(t.waiting.Request, id) {
+		if t.waiting != nil && alike(t.waiting.Request, id) || t.writing != nil && alike(t.writing.Request, id) {
 			return wantInProgress(s.apply(command), errs.Unknown)
 		}
 	}

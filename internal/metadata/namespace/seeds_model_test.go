@@ -106,6 +106,8 @@ type modelTxn struct {
 	sources []uint64
 	busy    bool
 	waiting *pb.Command
+	// writing is the write that waits for its job.
+	writing *pb.Command
 	// hopedMs is when its commit began to wait, or last saw packs mended.
 	hopedMs uint64
 	// whole says that its uploads were, just before the entry that is being judged, and readable that all which it would commit was.

@@ -60,7 +60,7 @@ func rarePaths() []string {
 		"transaction expired", "tombstone", "kept for a pin", "hold", "key replayed", "key forgotten", "request repeated", "request forgotten",
 		"pack refused", "upload skipped", "skip refused", "swap moved", "swap stale", "erase by garbage", "erase by stale verdict",
 		"spill planned again", "spill failed by a later commit", "commit held up",
-		"spill over other commits", "jobs full", "jobs share an entry", "large condition refused", "source sought",
+		"spill over other commits", "jobs full", "jobs share an entry", "large condition refused", "source sought", "write answered by its job",
 		"key replayed for a transaction", "fate forgotten", "expiry beside a command", "patience renewed", "pack too weak",
 		"versions share an entry", "batch cut short", "batch's packs refused",
 		"replacement made", "replacement refused", "shard faulty", "re-coded", "disk wiped",

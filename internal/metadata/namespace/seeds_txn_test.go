@@ -71,6 +71,9 @@ func (s *sim) judgeAbort(command *pb.Command) *pb.Result {
 		return result
 	}
 	if t := s.open[ref]; t != nil {
+		if t.writing != nil {
+			wantEnding(s.outcomeOf(t.writing.Request), ending{code: errs.NotFound})
+		}
 		if s.finish(t, ending{}); t.waiting != nil {
 			wantEnding(s.outcomeOf(t.waiting.Request), ending{code: errs.NotFound})
 			s.reached["staged commit aborted"] = true
@@ -129,6 +132,10 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 	}
 	s.noteWrite(t, commit, p)
 	t.sources = slices.Clone(inside.GetPinned())
+	if job && !p.spill && commit.Awaited {
+		t.writing = command
+		return wantInProgress(result, errs.Unknown)
+	}
 	return wantEnding(result, ending{})
 }
 
@@ -270,6 +277,10 @@ func (s *sim) uploadsAreWhole(t *modelTxn) bool {
 // observe judges what the last entry did to a transaction without being asked: its jobs, and its staged commit.
 func (s *sim) observe(t *modelTxn) {
 	inside := s.machine.leases.open[t.lease].GetTransaction()
+	if t.writing != nil && len(inside.GetJobs()) == 0 {
+		wantEnding(s.outcomeOf(t.writing.Request), ending{})
+		t.writing, s.reached["write answered by its job"] = nil, true
+	}
 	switch {
 	case t.waiting != nil && inside.GetCommit() == nil:
 		result, byAdvance := s.outcomeOf(t.waiting.Request), s.log[len(s.log)-1].command.GetAdvance() != nil

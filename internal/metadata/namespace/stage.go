@@ -21,7 +21,7 @@ const (
 )
 
 // stage writes to a transaction: its packs enter the state, and its changes become intents, or else jobs.
-func (s step) stage(commit *pb.Commit) *pb.Result {
+func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	var fingerprint []byte
 	if len(commit.Call) > 0 {
 		fingerprint = addChanges(nil, commit.Changes)
@@ -73,6 +73,9 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 		s.enterCommit(commit)
 		s.hold(lease, commit)
 		s.addJobs(lease, jobs)
+		if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && commit.Awaited {
+			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, Call: call})
+		}
 		p.markConditions(commit.Changes)
 		err = s.intend(lease, p)
 		for _, change := range commit.Changes {
@@ -143,9 +146,9 @@ func (p *plan) addSome(changes []*pb.Change) (left []*pb.Change, err error) {
 	return left, p.verdict()
 }
 
-// seekSource is nil if a change that is to be a client's job has a file to take, or needs none. A job cannot say not_found,
-// since its request has been answered, and to fail would cost the transaction all that it has written. The folder may have
-// any number of files at other versions, so each attempt looks at a piece of it, and says where the next goes on.
+// seekSource is nil if a change that is to be a client's job has a file to take, or needs none. A job does not say not_found,
+// since a piece knows nothing of the others. The folder may have any number of files at other versions, so each attempt
+// looks at a piece of it, and says where the next goes on.
 func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	change, p := commit.Changes[0].Change, s.planFor(lease, piecesPerEntry)
 	if change.GetRestore() != nil || change.GetDelete().GetMissingOk() || change.GetCopy().GetMissingOk() {
@@ -366,5 +369,5 @@ func (s step) workOnce() {
 	if most := uint64(maxGrowthPieces*s.pieceWork) + 2*s.header.Changes; err == nil && t.Kind == pb.Transaction_KIND_SPILL && t.Intents > most {
 		err = errs.New(errs.Invalid, "the commit changes more than %d paths; make it in a transaction, or in parts", most)
 	}
-	s.fail(lease, err)
+	s.endPiece(lease, job, trial, err)
 }

@@ -201,6 +201,7 @@ func (s step) discard(lease *pb.Lease, reason *errs.Error) {
 // end lets go of all that a transaction holds but its intents. Only a client's has its fate remembered.
 func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 	t := lease.Transaction
+	s.dismissWaiter(t)
 	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
 		s.batch.Put(textKey(tableFates, t.Ref), fate)
 	} else {
