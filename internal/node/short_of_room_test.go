@@ -2,13 +2,13 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 func (s *site) change(c *client.Client, changes ...client.Change) error {
@@ -58,9 +58,13 @@ func TestWorkThatWasAdmittedLeavesRoomForDeleting(t *testing.T) {
 	availableBytes.Store(1 << 20)
 	s.awaitFull(c)
 	if _, err = txn.Commit(ctx, client.PublishOptions{}); client.Code(err) != client.Full {
-		must(t, err)
+		t.Fatalf("with only the room that is kept for deleting, the commit of a copy gave %v", err)
 	}
-	knownbug.Expect(t, "53", err == nil, "a copy that was admitted, whatever its size, goes on adding rows in the room that is kept for deleting")
+	availableBytes.Store(3 << 30)
+	s.await("the transaction commits once there is room", func() bool {
+		_, err := txn.Commit(ctx, client.PublishOptions{})
+		return err == nil
+	})
 }
 
 func TestCommitsLeaveFollowersRoomForDeleting(t *testing.T) {
@@ -97,5 +101,14 @@ func TestCommitsLeaveFollowersRoomForDeleting(t *testing.T) {
 		}
 		taken = err == nil
 	}
-	knownbug.Expect(t, "53", taken, "commits that add files are taken although both followers have only the room that is kept for deleting")
+	if taken {
+		t.Fatal("commits that add files are taken although both followers have only the room that is kept for deleting")
+	}
+	// One follower that is short is gone round.
+	leader := s.leaderOfTiles(c, nodes)
+	for _, gauge := range gauges {
+		gauge.Store(3 << 30)
+	}
+	gauges[nodes[(slices.Index(nodes, leader)+1)%len(nodes)]].Store(1 << 20)
+	s.await("commits are taken again", func() bool { return s.change(c, client.Put("new", client.Bytes(nil))) == nil })
 }

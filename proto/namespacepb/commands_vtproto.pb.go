@@ -32,6 +32,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.UnixMs = m.UnixMs
 	r.Clock = m.Clock
 	r.SeenIndex = m.SeenIndex
+	r.ShortOfRoom = m.ShortOfRoom
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2204,6 +2205,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShortOfRoom {
+		i--
+		if m.ShortOfRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SeenIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenIndex))
@@ -7675,6 +7688,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.SeenIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenIndex))
 	}
+	if m.ShortOfRoom {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10149,6 +10165,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 196:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOfRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortOfRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -142,11 +142,11 @@ func (s *Server) attend(r *replica) {
 	if now.LeasesDueMs <= now.LoggedMs {
 		idle = s.idleLeases(r, now.LoggedMs)
 	}
-	if len(idle) > 0 || now.Urgent || now.Mending || now.AdvanceMs <= now.LoggedMs {
+	if len(idle) > 0 || now.Urgent || now.Mending || now.Paused || now.AdvanceMs <= now.LoggedMs {
 		s.advance(r, idle)
 	}
 	switch dueMs := min(now.AdvanceMs, now.LeasesDueMs); {
-	case dueMs <= now.LoggedMs || now.Urgent || now.Mending || concerned:
+	case dueMs <= now.LoggedMs || now.Urgent || now.Mending || now.Paused || concerned:
 		s.agenda.add(r)
 	case dueMs != math.MaxUint64:
 		wait := time.Duration(min(dueMs-now.LoggedMs, uint64(longestAlarm.Milliseconds()))) * time.Millisecond

@@ -71,6 +71,7 @@ func (r *replica) Applied() {
 	r.mu.Unlock()
 	r.server.garbage.add(r.group, r.machine.TakeGarbage())
 	r.server.agenda.add(r)
+	r.server.room.watch()
 	if _, listed := r.server.untidy.Load(r.group); !listed && progress.NeedsUpkeep() {
 		r.server.untidy.Store(r.group, nil)
 	} else if listed && !progress.NeedsUpkeep() {
@@ -101,6 +102,7 @@ func (r *replica) stamp(command []byte) []byte {
 	now := r.now()
 	return encode(&pb.Entry{
 		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
+		ShortOfRoom: r.server.shortOfRoom(r.group),
 	})
 }
 

@@ -2,12 +2,14 @@ package meta
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -15,6 +17,8 @@ const (
 	// Three quarters of the reserve, up to maxKeptBytes, are kept from commits that add files.
 	maxKeptBytes = 768 << 20
 	measureEvery = 50 * time.Millisecond
+	// A node says so often that it is short, and is believed for so long.
+	tellEvery, toldLife = 500 * time.Millisecond, 3 * time.Second
 )
 
 // room keeps the end of the disk for the entries that make room. Once the log or the tables have none at all,
@@ -22,31 +26,85 @@ const (
 type room struct {
 	usage     func() (vfs.DiskUsage, error)
 	keptBytes uint64
+	tell      func(short bool)
 	closed    <-chan struct{}
 
 	short, measuring atomic.Bool
+	// others has, for each node that says it is short, until when that is believed. anyOther is set once one has.
+	others   sync.Map // uint32 → time.Time
+	anyOther atomic.Bool
 }
 
-// admit refuses a command that adds files while room is short. It never waits for the disk, which may hang.
-func (r *room) admit(body []byte) error {
-	if r.keptBytes > 0 && !r.measuring.Load() && !r.measuring.Swap(true) {
-		go r.measure()
-	}
-	if !r.short.Load() {
+// admitToRoom refuses a command that adds files while room is short.
+func (s *Server) admitToRoom(group uint64, body []byte) error {
+	if s.room.watch(); !s.shortOfRoom(group) {
 		return nil
 	}
 	if command := new(pb.Command); command.UnmarshalVT(body) == nil && addsFiles(command) {
-		return errs.New(errs.Full, "the disk of the namespace's leader is full, but for the room that deleting needs")
+		return namespace.ErrShortOfRoom()
 	}
 	return nil
+}
+
+// shortOfRoom reports whether this node is, or a voter that the group cannot commit without. One that it can is gone round.
+func (s *Server) shortOfRoom(group uint64) bool {
+	if short := s.room.short.Load(); short || !s.room.anyOther.Load() {
+		return short
+	}
+	status, _ := s.host.Status(group)
+	short, roomy := 0, 0
+	for _, voter := range status.Voters {
+		node := voter.Peer().Node
+		if until, told := s.room.others.Load(node); told && time.Now().Before(until.(time.Time)) {
+			short++
+		} else if voter == status.Self || !s.net.Suspect(node) {
+			roomy++
+		}
+	}
+	return short > 0 && roomy <= len(status.Voters)/2
+}
+
+// tellShort tells all who may lead a group of this node's. A node that has room sends nothing.
+func (s *Server) tellShort(short bool) {
+	word := transport.Raw{0}
+	if short {
+		word[0] = 1
+	}
+	for _, peer := range fellows(s.maps.Map(), s.net.Self()) {
+		s.net.Send(peer, transport.Control, kindShort, word)
+	}
+}
+
+func (s *Server) handleShort(from transport.Peer, word []byte, reply transport.Reply) {
+	if slices.Equal(word, []byte{1}) {
+		s.room.others.Store(from.Node, time.Now().Add(toldLife))
+		s.room.anyOther.Store(true)
+	} else {
+		s.room.others.Delete(from.Node)
+	}
+	if reply != nil {
+		reply(transport.Raw(nil), nil)
+	}
+}
+
+// watch has the disk measured soon. It never waits for the disk, which may hang.
+func (r *room) watch() {
+	if r.keptBytes > 0 && !r.measuring.Load() && !r.measuring.Swap(true) {
+		go r.measure()
+	}
 }
 
 // measure goes on for as long as room is short, so that no commit is refused for an old measure.
 func (r *room) measure() {
 	defer r.measuring.Store(false)
-	for again := true; again; again = r.short.Load() {
+	var told time.Time
+	for short := true; short; {
 		usage, err := r.usage()
-		r.short.Store(err == nil && usage.AvailBytes < r.keptBytes)
+		short = err == nil && usage.AvailBytes < r.keptBytes
+		if r.short.Swap(short) != short || short && time.Since(told) >= tellEvery {
+			r.tell(short)
+			told = time.Now()
+		}
 		select {
 		case <-time.After(measureEvery):
 		case <-r.closed:

@@ -32,6 +32,7 @@ const (
 	kindQuery
 	kindLook
 	kindPresent // nothing, answered by nothing
+	kindShort   // one byte, which is 1 while the sender is short of room; it has no answer
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -87,19 +88,20 @@ func Open(c Config) (*Server, error) {
 		prompts: make(chan *replica, maxWaitingPrompts),
 		batches: admission.NewLimiter("commits", queueDelay),
 	}
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.room = room{usage: c.Usage, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
 	host, err := consensus.Open(consensus.Config{
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(),
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})
 	if err != nil {
+		stop()
 		return nil, err
 	}
 	s.host = host
 	s.opened.Store(true)
-	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
-	s.room = room{usage: c.Usage, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), closed: ctx.Done()}
 	s.running.Go(func() { s.followDirectory(ctx) })
 	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.lead(ctx) })
@@ -109,6 +111,7 @@ func Open(c Config) (*Server, error) {
 	s.handle(kindPropose, s.propose)
 	s.handle(kindQuery, s.query)
 	s.net.Handle(kindPresent, s.handlePresent)
+	s.net.Handle(kindShort, s.handleShort)
 	s.handle(kindLook, func(c call) { s.look(ctx, c) })
 	return s, nil
 }
@@ -218,7 +221,7 @@ func (s *Server) propose(c call) {
 		return
 	}
 	// A replica that does not lead must say who does, whatever its own disk has.
-	if err := s.room.admit(c.Body); err != nil {
+	if err := s.admitToRoom(c.Group, c.Body); err != nil {
 		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
 			c.refuse(err)
 			return

@@ -10,6 +10,7 @@ package namespace
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -39,6 +40,8 @@ type Machine struct {
 	touched sync.Pool
 	// unsaved is empty between entries.
 	unsaved pb.History
+	// shortOfRoom is what the entry that is being applied says, or else the last.
+	shortOfRoom bool
 }
 
 // Seed writes the rows that a namespace starts with.
@@ -77,6 +80,8 @@ type Progress struct {
 	DueMs, AdvanceMs uint64
 	// Mending says that a commit waits for the packs that a Survey names to be rewritten, and gives up after some Advances.
 	Mending bool
+	// Paused says that a job waits for an Advance that is not short of room.
+	Paused bool
 
 	// Packs may be in need, which Inspect finds, while TroubleIndex is above MendedIndex or there are FaultyPacks.
 	TroubleIndex, MendedIndex, FaultyPacks uint64
@@ -115,7 +120,8 @@ func (m *Machine) Progress() Progress {
 		p.LeasesDueMs = m.leases.dueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0
 		p.DueMs, p.AdvanceMs = collectionTimes(h)
-		p.Urgent = len(h.Working) > 0 || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && (h.StagedCommit != nil || len(h.Committing) > 0)
+		p.Paused = slices.ContainsFunc(h.Working, m.paused)
+		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && (h.StagedCommit != nil || m.anyGoesOn(h.Committing))
 		p.Raising, p.Relieving = h.RaisedIndex != 0, h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
 		if h.RecodableBytes > 0 && recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
@@ -175,7 +181,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	defer m.touched.Put(s.blocks)
 	defer s.blocks.reset()
 	s.passTime(entry)
-	s.header.Applied = index
+	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	started := s.budget().used()
 	var result *pb.Result
 	if command.Request != nil {

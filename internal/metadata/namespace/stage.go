@@ -334,8 +334,12 @@ func (s step) fail(lease *pb.Lease, err error) {
 
 // work does a piece of the jobs, taking the transactions in turn.
 func (s step) work() {
-	for b := s.budget(); len(s.header.Working) > 0 && !b.spent(); {
-		s.workOnce()
+	for b := s.budget(); s.anyGoesOn(s.header.Working) && !b.spent(); {
+		if first := s.header.Working[0]; s.paused(first) {
+			s.header.Working = append(s.header.Working[1:], first)
+		} else {
+			s.workOnce()
+		}
 	}
 }
 
@@ -345,9 +349,14 @@ func (s step) workOnce() {
 	s.leases.renew(lease, s.header.LoggedMs)
 	p, job := s.planFor(lease, 1), t.Jobs[0]
 	trial := job.OnTrial
-	var err error
 	p.takesLost = job.Passed
-	switch err = p.add(&pb.Change{Change: job.Change, Id: job.Id}, job.From); {
+	var err error
+	if s.shortOfRoom && job.Change.GetDelete() == nil {
+		err = ErrShortOfRoom()
+	} else {
+		err = p.add(&pb.Change{Change: job.Change, Id: job.Id}, job.From)
+	}
+	switch {
 	case errors.Is(err, errPlanFull):
 		if job.From, err = p.rest, nil; len(p.edits) > 0 {
 			excuseAbsence(job.Change)

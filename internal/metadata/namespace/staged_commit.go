@@ -112,7 +112,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions) *pb.
 		}
 		return failed(errHeldUp())
 	}
-	if result := s.refuseEmpty(lease); result != nil {
+	if result := s.refuseChecked(lease, l); result != nil {
 		return result
 	}
 	s.publish(lease, l, options)
@@ -146,12 +146,16 @@ func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOption
 	return result
 }
 
-// refuseEmpty answers a spill that has been checked and turns out to change nothing, and is else nil.
-func (s step) refuseEmpty(lease *pb.Lease) *pb.Result {
-	if t := lease.Transaction; t.Kind != pb.Transaction_KIND_SPILL || t.Intents > 0 || t.Restores {
+// refuseChecked answers a commit that turns out to write files for which there is no room, or a spill that changes nothing. It is else nil.
+func (s step) refuseChecked(lease *pb.Lease, l *pb.StagedCommit) (result *pb.Result) {
+	switch t, onlyDeletes := lease.Transaction, int64(l.Changes) == -l.Files; {
+	case s.shortOfRoom && !onlyDeletes:
+		result = failed(ErrShortOfRoom())
+	case t.Kind == pb.Transaction_KIND_SPILL && t.Intents == 0 && !t.Restores:
+		result = failed(errNothingToCommit())
+	default:
 		return nil
 	}
-	result := failed(errNothingToCommit())
 	s.conclude(lease, result)
 	return result
 }
@@ -218,7 +222,7 @@ func (s step) advanceStagedCommit() {
 	switch done := s.check(l, lease, s.budget()); {
 	case hasLost(l, t):
 		s.lose(lease, l)
-	case done && s.refuseEmpty(lease) == nil:
+	case done && s.refuseChecked(lease, l) == nil:
 		s.publish(lease, l, t.Commit)
 	case len(l.Mend) > 0 && h.LoggedMs > l.StalledMs+mendPatienceMs:
 		s.conclude(lease, failed(errs.New(errs.Unavailable,

@@ -1,0 +1,78 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+func advancing() *pb.Command { return &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}} }
+
+func (b *rig) applyShortOfRoom(command *pb.Command) *pb.Result {
+	data, _ := command.MarshalVT()
+	entry, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Command: data, ShortOfRoom: true}).MarshalVT()
+	return b.applyEntry(entry)
+}
+
+// outcomeAsRoomEnds admits a command, and does its work while room is short.
+func (b *rig) outcomeAsRoomEnds(command *pb.Command) *pb.Result {
+	b.apply(command)
+	for entries := 0; b.machine.Progress().Urgent; entries++ {
+		if b.applyShortOfRoom(advancing()); entries > 10_000 {
+			b.t.Fatalf("its leader would fill the log with Advances")
+		}
+	}
+	return b.applyShortOfRoom(command)
+}
+
+func (b *rig) spillOne(change *pb.Change) *pb.Command {
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 60_000}}}).Outcome.Transaction
+	b.wantVersion(b.apply(b.awaitedWrite(ref, change)), 0)
+	return b.committing(ref)
+}
+
+func TestLargeWorkThatWasAdmittedIsRefusedOnceRoomIsShortUnlessItDeletes(t *testing.T) {
+	overLargeFolder(t, lastFile, func(b *rig, ref string) {
+		b.wantCode(b.outcomeAsRoomEnds(b.awaitedWrite(ref, folderCopy("e/", false))).Error, errs.Full)
+		b.wantCode(b.outcomeAsRoomEnds(b.spillOne(folderCopy("e/", true))).Error, errs.Full)
+		b.wantVersion(b.outcome(b.awaitedWrite(ref, folderCopy("e/", false))), 0)
+		b.wantCode(b.outcomeAsRoomEnds(b.committing(ref)).Error, errs.Full)
+		deletion := &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
+		b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
+		b.wantVersion(b.outcome(b.committing(ref)), 3)
+	})
+}
+
+func TestAJobThatHasBegunToWriteWaitsForRoomAndHoldsUpNoDeletion(t *testing.T) {
+	overLargeFolder(t, lastFile, func(b *rig, ref string) {
+		copying := b.awaitedWrite(ref, folderCopy("e/", false))
+		b.apply(copying)
+		txn := b.machine.leases.open[b.machine.header.Working[0]].Transaction
+		for txn.Intents == 0 {
+			b.apply(advancing())
+		}
+		written, commit := txn.Intents, b.committing(ref)
+		b.wantInProgress(b.outcomeAsRoomEnds(commit))
+		deletion := &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
+		b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
+		if txn.Intents != written || !b.machine.Progress().Paused {
+			b.t.Fatalf("the job has gone from %d paths to %d", written, txn.Intents)
+		}
+		b.wantVersion(b.outcome(copying), 0)
+		b.wantVersion(b.apply(commit), 3)
+	})
+}
+
+func TestACommitThatHasItsVersionLeavesRoomForDeleting(t *testing.T) {
+	overLargeFolder(t, lastFile, func(b *rig, ref string) {
+		b.outcome(b.awaitedWrite(ref, folderCopy("e/", false)))
+		for b.apply(b.committing(ref)); b.machine.header.Head == 1; {
+			b.apply(advancing())
+		}
+		b.outcomeAsRoomEnds(advancing())
+		knownbug.Expect(b.t.(*testing.T), "53", b.machine.header.StagedCommit == nil, "a large commit that has its version is folded in the room that is kept for deleting")
+	})
+}
