@@ -170,6 +170,7 @@ type held struct {
 
 func (g *Gateway) hold(ctx context.Context, ns *clusterpb.Namespace, kind pb.Transaction_Kind, ref string) (*held, error) {
 	begin := &pb.Begin{Kind: kind, Ref: ref, LifeMs: uint64(max(g.leaseLife, time.Second).Milliseconds()), Salt: rand.Uint64()}
+	begin.ExactConditions = kind == pb.Transaction_KIND_SPILL
 	result, err := g.harmless(ctx, ns, &pb.Command{Op: &pb.Command_Begin{Begin: begin}})
 	if err != nil {
 		return nil, err

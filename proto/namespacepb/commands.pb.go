@@ -855,10 +855,12 @@ type Begin struct {
 	Salt   uint64  `protobuf:"varint,5,opt,name=salt,proto3" json:"salt,omitempty"`
 	Upload *Upload `protobuf:"bytes,15,opt,name=upload,proto3" json:"upload,omitempty"`
 	// Staging room to set aside for it.
-	ReserveBytes  uint64 `protobuf:"varint,16,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
-	Branch        string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReserveBytes uint64 `protobuf:"varint,16,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	Branch       string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
+	// As in a Transaction. Only in older logs does a spill lack it.
+	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Begin) Reset() {
@@ -945,6 +947,13 @@ func (x *Begin) GetBranch() string {
 		return x.Branch
 	}
 	return ""
+}
+
+func (x *Begin) GetExactConditions() bool {
+	if x != nil {
+		return x.ExactConditions
+	}
+	return false
 }
 
 type CommitTransaction struct {
@@ -5097,7 +5106,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x02 \x01(\tR\n" +
 	"protection\x124\n" +
-	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\x83\x02\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xaf\x02\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -5106,7 +5115,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x05 \x01(\x04R\x04salt\x12/\n" +
 	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
-	"\x06branch\x18\x11 \x01(\tR\x06branch\"\xbc\x01\n" +
+	"\x06branch\x18\x11 \x01(\tR\x06branch\x12*\n" +
+	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\"\xbc\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +

@@ -392,6 +392,7 @@ func (m *Begin) CloneVT() *Begin {
 	r.Upload = m.Upload.CloneVT()
 	r.ReserveBytes = m.ReserveBytes
 	r.Branch = m.Branch
+	r.ExactConditions = m.ExactConditions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3054,6 +3055,18 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactConditions {
+		i--
+		if m.ExactConditions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Branch) > 0 {
 		i -= len(m.Branch)
@@ -8131,6 +8144,9 @@ func (m *Begin) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExactConditions {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12051,6 +12067,26 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Branch = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 197:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactConditions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExactConditions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

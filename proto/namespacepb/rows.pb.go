@@ -1792,9 +1792,11 @@ type Transaction struct {
 	// The upload that a spill's commit completes.
 	Completes *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
 	// The call that a spill's commit serves.
-	Call          []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Call []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	// The condition of a spill's copy fails only while the copy has a source.
+	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1979,6 +1981,13 @@ func (x *Transaction) GetCall() []byte {
 		return x.Call
 	}
 	return nil
+}
+
+func (x *Transaction) GetExactConditions() bool {
+	if x != nil {
+		return x.ExactConditions
+	}
+	return false
 }
 
 type Job struct {
@@ -2790,7 +2799,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xab\x06\n" +
+	" \x01(\x04R\x0eforTransaction\"\xd7\x06\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2815,7 +2824,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x12\x18\n" +
 	"\awritten\x18x \x01(\x04R\awritten\x125\n" +
 	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\x12\x13\n" +
-	"\x04call\x18\x9b\x01 \x01(\fR\x04call\"9\n" +
+	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x12*\n" +
+	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -558,6 +558,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.ContestedAt = m.ContestedAt
 	r.Written = m.Written
 	r.Completes = m.Completes.CloneVT()
+	r.ExactConditions = m.ExactConditions
 	if rhs := m.Pinned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2397,6 +2398,18 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExactConditions {
+		i--
+		if m.ExactConditions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Call) > 0 {
 		i -= len(m.Call)
 		copy(dAtA[i:], m.Call)
@@ -4008,6 +4021,9 @@ func (m *Transaction) SizeVT() (n int) {
 	l = len(m.Call)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExactConditions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8858,6 +8874,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				m.Call = []byte{}
 			}
 			iNdEx = postIndex
+		case 197:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactConditions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExactConditions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

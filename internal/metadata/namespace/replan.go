@@ -181,20 +181,40 @@ func unlessVoid(intent *pb.Intent) *pb.Intent {
 // clearStaleWrite takes back another change's write to a path if that change would no longer make it. Else the two
 // would seem to write it twice, although at no moment did both have a source.
 func (s step) clearStaleWrite(lease *pb.Lease, target string) error {
-	c := &pb.Change{Change: &varvepb.Change{}, Id: s.intentAt(lease.Id, target).GetChangeId()}
-	if len(c.Id) == 0 {
+	c, source := s.writerOf(lease, target, s.intentAt(lease.Id, target))
+	if c == nil {
 		return nil
 	}
-	if !s.rows.Get(numberTextKey(tableChanges, lease.Id, c.Id), c.Change) {
-		s.rows.Fail(fmt.Errorf("the change that wrote %q for lease %d is missing", target, lease.Id))
-		return nil
-	}
-	source := sourcePath(c.Change) + strings.TrimPrefix(target, c.Change.Path)
 	p, err := s.planPath(c, source)
 	if e := p.edits[target]; err == nil && (e == nil || e.after == nil) {
 		s.takeBack(lease, c.Id, source, target)
 	}
 	return err
+}
+
+// writerOf returns the change that made an intent, and the path that it read for it. It is nil unless that was of the newest version.
+func (s step) writerOf(lease *pb.Lease, target string, intent *pb.Intent) (c *pb.Change, source string) {
+	if c = (&pb.Change{Change: &varvepb.Change{}, Id: intent.GetChangeId()}); len(c.Id) == 0 {
+		return nil, ""
+	}
+	if !s.rows.Get(numberTextKey(tableChanges, lease.Id, c.Id), c.Change) {
+		s.rows.Fail(fmt.Errorf("the change that wrote %q for lease %d is missing", target, lease.Id))
+		return nil, ""
+	}
+	return c, sourcePath(c.Change) + strings.TrimPrefix(target, c.Change.Path)
+}
+
+// doubtCopy reports whether an intent whose condition is false is a copy, and then has it planned again. Its source may have
+// gone, even by the same commit, and with it the write that the condition is on.
+func (s step) doubtCopy(l *pb.StagedCommit, lease *pb.Lease, target string, intent *pb.Intent) bool {
+	if !lease.Transaction.ExactConditions {
+		return false
+	}
+	c, source := s.writerOf(lease, target, intent)
+	if c != nil {
+		markStale(l, source)
+	}
+	return c != nil
 }
 
 // planPath plans, at the head, what a change makes of one path that it reads.

@@ -17,7 +17,7 @@ type spilled struct {
 
 // spill stages changes as a gateway would, and commits them.
 func (b *rig) spill(changes ...*pb.Change) spilled {
-	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000}}}).Outcome.Transaction
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, ExactConditions: true}}}).Outcome.Transaction
 	for piece := range slices.Chunk(changes, MaxPieceChanges) {
 		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Transaction: ref, Changes: piece}}}), 0)
 	}

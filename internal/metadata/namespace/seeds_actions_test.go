@@ -242,6 +242,7 @@ func (s *sim) commitSome() { s.write("", s.drawChanges(s.history[s.newest()].fil
 
 func (s *sim) beginning(kind pb.Transaction_Kind) *pb.Command {
 	begin := &pb.Begin{Kind: kind, LifeMs: oneOf[uint64](s, 1000, 60_000, 3600_000, 3600_000, 30*dayMs), Author: oneOf(s, "", "bo"), Salt: s.Uint64()}
+	begin.ExactConditions = kind == pb.Transaction_KIND_SPILL && s.index()%4 != 0 // The rest are as in an older log.
 	if kind == pb.Transaction_KIND_READ_ONLY {
 		begin.Ref = s.drawRef()
 	}

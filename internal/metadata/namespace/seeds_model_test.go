@@ -93,7 +93,7 @@ type modelTxn struct {
 	writes           []modelWrite
 	changes          []*pb.Change
 	held             map[string]bool
-	branch           bool
+	branch, exact    bool
 	// since has, for some paths, a later version than the base, up to which no commit contests them.
 	since       map[string]uint64
 	conditional map[string]bool

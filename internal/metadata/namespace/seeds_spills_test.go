@@ -66,7 +66,7 @@ func (s *sim) judgeSpill(t *modelTxn, options *varvepb.CommitOptions, result *pb
 	if code == errs.Conflict && !hasCondition {
 		breakf("%s has no condition, and got %v", t.ref, result)
 	}
-	allowed := t.faults.has(code) || code == errs.Conflict && s.conditionsMet(t)
+	allowed := t.faults.has(code) || code == errs.Conflict && !t.exact && s.conditionsMet(t)
 	for version := t.base; version <= s.newest() && !allowed; version++ {
 		allowed = s.asOneCommit(t, version).faults.has(code)
 		s.reachIf(allowed && version > t.base, "spill failed by a later commit")

@@ -31,7 +31,7 @@ func (s *sim) judgeBegin(command *pb.Command) *pb.Result {
 	s.open[ref] = &modelTxn{
 		ref: ref, author: begin.Author, kind: begin.Kind, lease: s.index(), base: base, lifeMs: begin.LifeMs, usedMs: s.nowMs,
 		edits: edits{}, faults: faults{}, held: map[string]bool{}, beganMs: s.nowMs,
-		since: map[string]uint64{}, conditional: map[string]bool{},
+		since: map[string]uint64{}, conditional: map[string]bool{}, exact: begin.ExactConditions,
 	}
 	if begin.Branch != "" {
 		s.noteBranch(s.open[begin.Branch])

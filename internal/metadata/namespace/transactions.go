@@ -85,7 +85,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	}
 	t := &pb.Transaction{
 		Ref: refOf(s.header, prefix, s.header.TransactionsBegun), Kind: begin.Kind, Base: base, Pinned: []uint64{base},
-		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes,
+		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes, ExactConditions: begin.ExactConditions,
 	}
 	if t.Upload = begin.Upload; t.Upload != nil {
 		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.

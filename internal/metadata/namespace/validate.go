@@ -68,7 +68,9 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 		if t.Kind == pb.Transaction_KIND_LONG && changed > max(t.Base, intent.Base) {
 			s.contest(l, lease, path, intent)
 		} else if intent.IfVersion != nil && *intent.IfVersion != file.GetBirth() {
-			addConflict(l, path)
+			if !s.doubtCopy(l, lease, path, intent) {
+				addConflict(l, path)
+			}
 		} else {
 			s.setYields(lease, path, intent, false)
 		}
@@ -169,7 +171,7 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 	switch long := lease.Transaction.Kind == pb.Transaction_KIND_LONG; {
 	case long && passed && (intent != nil || read):
 		intent = s.contest(l, lease, path, intent)
-	case passed && intent != nil && intent.IfVersion != nil:
+	case passed && intent != nil && intent.IfVersion != nil && !s.doubtCopy(l, lease, path, intent):
 		// The commit that came first may be this one's twin, with the same idempotency key.
 		if s.prejudgeTransaction(lease, lease.Transaction.Commit) == nil {
 			s.discard(lease, errConflict(s.header, "a condition failed", []*varvepb.PathVersion{{Path: path, Version: s.header.Head * uint64(countOf(after))}}))
