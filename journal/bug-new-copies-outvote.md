@@ -7,7 +7,6 @@ replica, the only right one, stops for good and is replaced. `status` then says 
 
 **The fix.** A snapshot names the replica that its rows come from, and the receiver keeps that in a row of its own. A replica and its copies count as one towards the majority that
 condemns. So all three stay, `status` says `REPLICAS_DIFFER`, and none is copied again. The mark goes when a majority that counts this way agrees, or all the voters do.
-A learner that is filled after such a checkpoint gets none.
 
 **The test.** `TestWrongRowsAndTheirCopyDoNotOutvoteTheRightReplica`, which failed with "its rows at entry 292 differ from those of a majority" on the right replica.
 `TestACopyHasAVoteOfItsOwnOnceAnotherReplicaHasAgreedWithIt` guards the other side.
@@ -15,5 +14,10 @@ A learner that is filled after such a checkpoint gets none.
 **The cost.** If it is the third replica that goes wrong between a voter's snapshot and the next checkpoint, it is no longer replaced by itself: the digests cannot tell the two cases
 apart. An operator who trusts the pair stops the third's node. There are two new fields on the wire and one new row; a folder without the row counts as no copy.
 
-**What is left.** Wrong rows are served until somebody acts. Rows that go wrong between a learner's checkpoint and the end of its snapshot are still taken for confirmed.
-Two builds that apply an entry differently are independent witnesses, and the minority is still replaced.
+**A learner's rows counted as confirmed** if its leader's had been at an earlier checkpoint, however long the snapshot then waited. Now every copy is marked, and a learner's snapshot is followed by a checkpoint, which
+takes the mark off. `TestRowsThatGoWrongWhileALearnerWaitsCountAsACopy` failed without that, and `TestALearnerIsConfirmedWithoutWaitingForThePeriod` guards the other side. Each replica hashes its rows once more for it (not measured).
+
+**Two builds** that apply an entry differently are independent witnesses, and the minority is replaced, as in `TestOutvotedReplicaStopsForGood`. That is left so. Nothing in the log says which is meant, a group must have one history,
+and to spare the minority would leave two sets of answers. Builds of one data format must apply entries alike, and those of two do not serve together.
+
+What is read meanwhile is [another bug](bug-new-disputed-rows-are-read.md).

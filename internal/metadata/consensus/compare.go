@@ -146,7 +146,7 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 		switch {
 		case agreed && (proven || !differs && p.pending == 0):
 			if proven {
-				r.confirm(mine.index)
+				r.confirm()
 			}
 			h.integrity.agreements.Add(1)
 			r.setDisputed(false)
@@ -215,8 +215,7 @@ func (r *replica) setDisputed(disputed bool) {
 }
 
 // confirm gives a copy a vote of its own. If a crash undoes that, the next checkpoint does it again.
-func (r *replica) confirm(index uint64) {
-	r.digests.confirmed.Store(index)
+func (r *replica) confirm() {
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	if r.stopped() == nil && r.digests.origin.Swap(0) != 0 {

@@ -42,8 +42,6 @@ type digests struct {
 	disputed atomic.Bool
 	// compared is the last checkpoint at which a majority agreed, or every voter that answers had had its say.
 	compared atomic.Uint64
-	// confirmed is the last checkpoint at which a majority agreed that was not made up of copies.
-	confirmed atomic.Uint64
 	// origin is the replica that these rows are a copy of, until they are confirmed, or 0.
 	origin atomic.Uint64
 

@@ -90,15 +90,18 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 	go func() {
 		var index uint64
 		var err error
-		origin := r.origin()
+		status, _ := h.Status(r.group)
+		learner := !slices.Contains(status.Voters, to)
 		// A voter cannot wait for a checkpoint, which may not commit without it.
-		if status, _ := h.Status(r.group); !slices.Contains(status.Voters, to) {
-			if err = r.compareAfter(ctx, firstWanted); r.digests.confirmed.Load() > firstWanted {
-				origin = 0
-			}
+		if learner {
+			err = r.compareAfter(ctx, firstWanted)
 		}
 		if err == nil {
-			index, err = r.streamSnapshot(ctx, to, origin)
+			index, err = r.streamSnapshot(ctx, to, r.origin())
+		}
+		// The rows may have gone wrong since they were compared, so only a later checkpoint makes the copy a witness.
+		if err == nil && learner && h.config.CompareEvery > 0 {
+			h.submit(r.group, &proposal{kind: entryCheckpoint, done: func(any, error) {}}) // If it is refused, the period brings another.
 		}
 		if err != nil && ctx.Err() == nil && !errs.Is(err, errs.Overloaded) {
 			h.config.Log.Warn("a snapshot was not delivered", "group", r.group, "to", to, "error", err)
