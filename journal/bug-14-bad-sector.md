@@ -9,7 +9,7 @@
 - The index notes the read that failed. If the disk passes its probe and that read fails again, the index is rebuilt. An error that passes costs nothing. One that a copy meets must stop the store in any case, and has the index rebuilt at once.
 - A start reads round up to 64 bad pages of a segment, and owns up to a loss. With more it fails as before: segments that seemed empty would be removed once the disk worked again.
 - A rewrite gets past a header that it cannot read.
-- The tables' scrub takes a file that twice gives EIO for damaged, and the Raft log's retires the segment.
+- The tables' scrub takes a file that goes on giving EIO for damaged, and the Raft log's retires the segment.
 
 A start that meets EIO in the Raft log or the tables still fails, and the node's groups replace it. Setting them aside there asks no one's leave, and the error may pass. This part is open: `TestAHostStartsOverABadSector` is expected to fail.
 

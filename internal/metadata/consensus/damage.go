@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -25,6 +26,8 @@ const (
 	// checkBytesPerSecond is shared by the hashing of rows and the scrubbing of files.
 	checkBytesPerSecond = 32 << 20
 	maxWaitingDamage    = 16
+	// readPatience outlasts the reset of a controller, or a path's failing over.
+	readPatience = 2 * time.Minute
 )
 
 // integrity is a host's part in finding damage.
@@ -165,10 +168,13 @@ func (h *Host) condemn(r *replica, why string) bool {
 func (h *Host) scrubLoop() {
 	period := min(h.config.CompareEvery, h.config.ScrubEvery)
 	pace := func(bytes int64) error { return h.integrity.pacer.wait(h.ctx, bytes) }
-	for pause := rand.N(period); sleep(h.ctx, pause); pause = period {
+	for pause := rand.N(period); sleep(h.ctx, pause); {
 		err := errors.Join(h.scrubLog(pace), h.db.Scrub(pace))
 		if err != nil && h.stopped() == nil {
 			h.config.Log.Warn("the log and the tables could not be scrubbed", "error", err)
+		}
+		if pause = period; errors.Is(err, syscall.EIO) {
+			pause = min(period, readPatience)
 		}
 		h.integrity.scrubs.Add(1)
 	}

@@ -68,7 +68,9 @@ func (h *Host) openTables() (paired bool, err error) {
 	} else if empty && c.MustExist {
 		return false, gone
 	}
-	h.db, err = tables.Open(tables.Options{FS: c.FS, Dir: dir, Log: c.Log, Failed: h.fail, Damaged: h.integrity.report, Parts: c.Parts})
+	h.db, err = tables.Open(tables.Options{
+		FS: c.FS, Dir: dir, Log: c.Log, Failed: h.fail, Damaged: h.integrity.report, ReadPatience: readPatience, Parts: c.Parts,
+	})
 	if err != nil {
 		return false, err
 	}

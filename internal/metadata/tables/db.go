@@ -63,6 +63,9 @@ type DB struct {
 	readers atomic.Int64 // the views and batches among those
 
 	reads, writes atomic.Uint64
+
+	readPatience time.Duration
+	unreadable   sync.Map // path → the time.Time since which scrubs have failed to read it
 }
 
 // Operations counts what has reached Pebble: lookups and cursor moves, and rows put or deleted.
@@ -77,6 +80,8 @@ type Options struct {
 	Failed func(error)
 	// Damaged, if set, is called whenever a read or a scrub meets a damaged file. It must not block.
 	Damaged func(Damage)
+	// ReadPatience is how long scrubs must have failed to read a file before that counts as damage.
+	ReadPatience time.Duration
 	// GenerationBytes is how much is written back at a time, up to 64 MiB, which is what 0 means.
 	GenerationBytes int64
 	// Parts are keys, in order, before which a write-back begins a new file for a busy group. A lookup then meets only the
@@ -94,7 +99,7 @@ func Open(o Options) (*DB, error) {
 	}
 	fenced := &fence{FS: o.FS}
 	o.FS = fenced
-	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir}
+	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, readPatience: o.ReadPatience}
 	db.scratch.New = func() any { return &scratch{} }
 	db.writer = newWriter(db, min(cmp.Or(o.GenerationBytes, generationBytes), generationBytes), o.Parts)
 	db.options = pebbleOptions(db.disk)

@@ -45,14 +45,18 @@ func Blame(err error) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
-// blameLasting is Blame for a check of a whole file. One that the disk twice fails to read has a bad sector, which is damage too.
-func blameLasting(check func() error) error {
+// blameLasting is Blame for a check of a whole file. One that the disk goes on failing to read has a bad sector, which is damage too.
+// Only time tells that from a cable or a controller, whose fault may meet all of a group's replicas at once.
+func (db *DB) blameLasting(path string, check func() error) error {
 	err := check()
 	if errors.Is(err, syscall.EIO) {
 		time.Sleep(retryPause)
-		if err = check(); errors.Is(err, syscall.EIO) {
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
+		err = check()
+	}
+	if !errors.Is(err, syscall.EIO) {
+		db.unreadable.Delete(path)
+	} else if since, _ := db.unreadable.LoadOrStore(path, time.Now()); time.Since(since.(time.Time)) >= db.readPatience {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return Blame(err)
 }
@@ -116,17 +120,21 @@ func (db *DB) Scrub(pace func(bytes int64) error) error {
 		return err
 	}
 	defer db.users.Done()
-	if err := db.scrubManifest(); err != nil {
-		return err
+	// A file that cannot be read yet keeps no other from being looked at.
+	unread := db.scrubManifest()
+	if unread != nil && !errors.Is(unread, syscall.EIO) {
+		return unread
 	}
 	files, err := db.tableFiles()
 	if err != nil {
 		return err
 	}
 	for _, path := range slices.Sorted(maps.Keys(files)) {
-		err := blameLasting(func() error { return db.scrubTable(path, pace) })
+		err := db.blameLasting(path, func() error { return db.scrubTable(path, pace) })
 		if !errors.Is(err, ErrDamaged) {
-			if err != nil {
+			if errors.Is(err, syscall.EIO) {
+				unread = err
+			} else if err != nil {
 				return err
 			}
 			continue
@@ -140,7 +148,7 @@ func (db *DB) Scrub(pace func(bytes int64) error) error {
 			db.disk.report(path, file.first, file.last, err)
 		}
 	}
-	return nil
+	return unread
 }
 
 // Uses reports whether a table's file is still in use. One that a report names may have gone since.
@@ -195,7 +203,7 @@ func (db *DB) scrubManifest() error {
 	if want == nil {
 		return nil
 	}
-	err := blameLasting(func() error { return want.check(db.disk.FS) })
+	err := db.blameLasting(want.name, func() error { return want.check(db.disk.FS) })
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
