@@ -17,6 +17,11 @@ That call now stays out too, at the cost of a goroutine for each batch (not meas
 **Queries over 10 s.** A page was bounded by the rows that it read, and on a slow disk those took longer than a search lasts. A page of a listing (S3's too), a diff, a log, the lost files or a commit's references
 now also ends after 5 s, once it has got past its first entry. So a slow disk gives more and shorter pages. `TestAListingOnASlowDiskComesInPagesThatEachEndInTime` and `TestPagesThatAreOverdueEndEarlyAndStillGetThroughEverything`.
 
-**Still open.** A query that has no such pages (a file's places, a census, upkeep's scans), or a single step of a page, still fails whenever it needs over 10 s, with an error that says so.
+So do a file's places, and the pages of packs that repair, an inventory check and `node rm` read. A replica that is asked only once, and for 4 s, ends its page after 2.
+`TestOverduePagesOfPlacesAndPacksEndEarlyAndLeaveNothingOut`.
+
+**Still open.** A query that has no such pages (a census, a survey for re-coding or compaction, a verdict on shards), or a single step of a page, still fails whenever it needs over 10 s, with an error that says so.
 Every call is to end in bounded time, so its answer would have to outlive the call, and would be stale for any caller that began later. That was not built.
 `TestAQueryThatNeedsLongerThanASearchLastsIsAnsweredAtLast` is expected to fail.
+And while syncs take over 3 s, a commit may outlast its search and end in `unknown`. That is true, and `Settle` or the same ID ends the doubt once an entry gets through in time.
+A longer wait only moves that bound, and `TestACommandThatIsTooSlowEndsAndDoesNotBlameTheLeader` holds a call to 12 s.

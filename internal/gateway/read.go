@@ -121,8 +121,12 @@ func (g *Gateway) Open(ctx context.Context, a Address) (*Download, error) {
 }
 
 func (d *Download) takeRoomForAll() bool {
+	placed := d.first.PlacesOffset // A slow disk may have ended the page early.
+	for _, place := range d.first.Places {
+		placed += uint64(place.Block.Size)
+	}
 	switch {
-	case len(d.first.Places) > atOnceBlocks || d.Length > atOnceBytes:
+	case len(d.first.Places) > atOnceBlocks || d.Length > atOnceBytes || d.Length > 0 && placed < d.Offset+d.Length:
 		return false
 	case d.Length <= alwaysAtOnceBytes:
 		return true

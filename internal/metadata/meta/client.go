@@ -127,6 +127,9 @@ func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Q
 	if err := s.run(ctx, answer); err != nil {
 		return nil, 0, err
 	}
+	if err := c.corroborate(ctx, ns, query, answer); err != nil {
+		return nil, 0, err
+	}
 	if answer.Error != nil {
 		return answer, 0, answer.Error
 	}

@@ -96,6 +96,14 @@ func (c *Client) suspect(replica uint64) bool {
 	return c.net.Suspect(consensus.ReplicaID(replica).Peer().Node)
 }
 
+func (c *Client) unsuspected(ns *clusterpb.Namespace) []uint64 {
+	replicas := c.maps.Map().Leaders(ns.Id)
+	if len(replicas) == 0 {
+		replicas = ns.Replicas
+	}
+	return slices.DeleteFunc(slices.Clone(replicas), c.suspect)
+}
+
 // look is findsLeader for another node.
 func (s *Server) look(ctx context.Context, c call) {
 	select {
@@ -115,17 +123,16 @@ func (s *Server) look(ctx context.Context, c call) {
 // withdrawn: that is then the answer's error. Otherwise that a replica has not got something proves nothing, and nor does what
 // it has of a branch.
 func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, led bool) (found *pb.Answer) {
-	replicas := c.maps.Map().Leaders(ns.Id)
-	if len(replicas) == 0 {
-		replicas = ns.Replicas
-	}
-	replicas = slices.DeleteFunc(slices.Clone(replicas), c.suspect)
+	replicas := c.unsuspected(ns)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan *pb.Answer, len(replicas))
 	for _, replica := range replicas {
 		go func() {
 			answer, _ := c.queryReplica(ctx, ns, replica, query, led) // A replica that fails has no answer.
+			if answer != nil && c.corroborate(ctx, ns, query, answer) != nil {
+				answer = nil
+			}
 			if answer != nil && !slices.Contains(answer.VouchedAmong, replica) {
 				answer.VouchedAmong = nil // It is no voter, as far as it knows.
 			}

@@ -115,7 +115,11 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 	if c.Vouch {
 		voters = s.host.Vouch(c.Group, func(entry []byte) bool { return namespace.MayWithdraw(entry, query) })
 	}
-	answer, err := s.answer(c.Group, query)
+	allowed := pageTime
+	if c.ThisReplica {
+		allowed = patience / 2 // Its caller asks once.
+	}
+	answer, err := s.answer(c.Group, query, allowed)
 	if err == nil {
 		answer.VouchedAmong = voters
 	}
@@ -124,7 +128,7 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 
 // Ask is Client.QueryReplica for this node's own replica.
 func (s *Server) Ask(group uint64, query *pb.Query) (*pb.Answer, error) {
-	answer, err := s.answer(group, query)
+	answer, err := s.answer(group, query, pageTime)
 	switch {
 	case err != nil:
 		return nil, err
@@ -136,7 +140,7 @@ func (s *Server) Ask(group uint64, query *pb.Query) (*pb.Answer, error) {
 	return answer, nil
 }
 
-func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
+func (s *Server) answer(group uint64, query *pb.Query, allowed time.Duration) (*pb.Answer, error) {
 	view := s.host.View
 	if query.GetListHeld() != nil {
 		view = s.host.ViewEvenInRecovery // A group that waits for a node has no other word on what that node holds.
@@ -149,7 +153,7 @@ func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
 		return nil, err
 	}
 	defer rows.Close()
-	rows.SetDue(time.Now().Add(pageTime))
+	rows.SetDue(time.Now().Add(allowed))
 	if list := query.GetListHeld(); list.GetLoggedAfter() != 0 {
 		entries, err := s.host.CommandsAfter(group, list.LoggedAfter)
 		held := namespace.HeldInLog(rows, entries, list.Node)
@@ -162,12 +166,12 @@ func (s *Server) answer(group uint64, query *pb.Query) (*pb.Answer, error) {
 	}
 	answer := namespace.Answer(rows, query, loggedMs)
 	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs) || namespace.DueForRenewal(rows, query.GetDiff().GetFromRef(), loggedMs)
+	status, _ := s.host.Status(group)
+	answer.Disputed = status.Disputed
 	if answer.Held != nil {
-		status, _ := s.host.Status(group)
 		answer.Held.Applied = status.Applied
 	}
 	if answer.Description != nil {
-		status, _ := s.host.Status(group)
 		for _, id := range status.Voters {
 			answer.Voters = append(answer.Voters, uint64(id))
 		}

@@ -43,6 +43,9 @@ type trio struct {
 	reads atomic.Int64
 	// proposals have reached a leader.
 	proposals atomic.Int64
+	// These are set before it starts, if at all. seed adds to a node's first rows.
+	compareEvery time.Duration
+	seed         func(node uint32, batch *tables.Batch)
 }
 
 // door is a listener for pipes.
@@ -58,9 +61,12 @@ func (d door) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-func withTrio(t *testing.T, test func(g *trio)) {
+func withTrio(t *testing.T, test func(g *trio)) { withPreparedTrio(t, func(*trio) {}, test) }
+
+func withPreparedTrio(t *testing.T, prepare, test func(g *trio)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &trio{t: t, ns: &clusterpb.Namespace{Id: 7, Name: "tiles"}}
+		prepare(g)
 		var founders []consensus.ReplicaID
 		for node := uint32(1); node <= 4; node++ {
 			g.doors[node] = make(door)
@@ -107,9 +113,16 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 		}
 		return nil
 	}))
-	s, err := Open(Config{FS: disk, Dir: "/meta", Net: n, Maps: cluster.NewCache(), Log: slog.New(slog.DiscardHandler), MaxLogBytes: 1 << 20})
+	s, err := Open(Config{
+		FS: disk, Dir: "/meta", Net: n, Maps: cluster.NewCache(), Log: slog.New(slog.DiscardHandler), MaxLogBytes: 1 << 20,
+		CompareEvery: g.compareEvery, ScrubEvery: g.compareEvery,
+	})
 	if err == nil {
-		err = s.host.Found(g.ns.Id, founders, func(batch *tables.Batch) { namespace.Seed(batch, nil) })
+		err = s.host.Found(g.ns.Id, founders, func(batch *tables.Batch) {
+			if namespace.Seed(batch, nil); g.seed != nil {
+				g.seed(n.Self().Node, batch)
+			}
+		})
 	}
 	if err != nil {
 		g.t.Fatal(err)

@@ -80,7 +80,8 @@ func (in *inspector) listNeeds(rows *tables.Reader, q *pb.Inspect, found *pb.Ins
 			continue
 		}
 		for key := range l.members(rows, q.From) {
-			if len(found.Needs) >= min(int(q.Limit), MaxReplacements) || q.MostBytes > 0 && packBytes >= q.MostBytes || blocks >= maxInspectedBlocks || passed > maxPassedPacks {
+			if len(found.Needs) >= min(int(q.Limit), MaxReplacements) || q.MostBytes > 0 && packBytes >= q.MostBytes || blocks >= maxInspectedBlocks || passed > maxPassedPacks ||
+				len(found.Needs)+passed > 0 && rows.Overdue() {
 				found.Next = bytes.Clone(key)
 				return
 			}

@@ -126,7 +126,7 @@ func pageByTable(rows *tables.Reader, from []byte, visit func(*blockpb.Pack)) (n
 	cursor := rows.Scan(textKey(tablePacks, from), tables.After(tableKey(tablePacks)))
 	defer cursor.Close()
 	for seen := 0; cursor.Valid(); cursor.Next() {
-		if seen++; seen > 2*packsPerInventoryPage {
+		if seen++; seen > 2*packsPerInventoryPage || seen > 1 && rows.Overdue() {
 			return textKey(byTable, cursor.Key()[1:])
 		}
 		row := &pb.Pack{}
@@ -156,7 +156,10 @@ func pageByLayouts(rows *tables.Reader, from []byte, asked func(*blockpb.Shard) 
 	if len(first) > packsPerInventoryPage {
 		first, next = first[:packsPerInventoryPage], textKey(byLayouts, first[packsPerInventoryPage])
 	}
-	for _, place := range first {
+	for i, place := range first {
+		if i > 0 && rows.Overdue() {
+			return textKey(byLayouts, place)
+		}
 		visit(readPack(rows, packOfKey(place)).Pack)
 	}
 	return next

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -59,6 +60,58 @@ func TestPagesThatAreOverdueEndEarlyAndStillGetThroughEverything(t *testing.T) {
 		}
 		if slices.Sort(got); !slices.Equal(got, paths) || pages < len(paths) || pages > len(paths)+1 {
 			t.Errorf("%s: %d pages had %v", name, pages, got)
+		}
+	}
+}
+
+func (b *rig) askOverdue(query *pb.Query) *pb.Answer {
+	rows := b.db.View(b.group)
+	defer rows.Close()
+	rows.SetDue(time.Now().Add(-time.Second))
+	answer := Answer(rows, query, b.nowMs)
+	b.must(rows.Err())
+	return answer
+}
+
+func TestOverduePagesOfPlacesAndPacksEndEarlyAndLeaveNothingOut(t *testing.T) {
+	b := newRig(t)
+	for _, content := range []string{"a", "b", "c"} {
+		b.commit(put(content, content))
+	}
+	b.commit(put("all", "w", "x", "y", "z"))
+	node := three()[0]
+	locate, held, inventory, inspect := &pb.Locate{Path: "all", Length: 4}, &pb.ListHeld{Node: node}, &pb.TakeInventory{All: true}, &pb.Inspect{Limit: 100, MostRank: RankShare}
+	for name, turn := range map[string]func() (entries int, more bool){
+		"places": func() (int, bool) {
+			places := len(b.askOverdue(&pb.Query{Op: &pb.Query_Locate{Locate: locate}}).Located.Places)
+			locate.Offset += uint64(places)
+			return places, locate.Offset < 4
+		},
+		"held": func() (int, bool) {
+			page := b.askOverdue(&pb.Query{Op: &pb.Query_ListHeld{ListHeld: held}}).Held
+			held.From = page.Next
+			return len(page.Packs), len(page.Next) > 0
+		},
+		"inventory": func() (int, bool) {
+			page := b.askOverdue(&pb.Query{Op: &pb.Query_TakeInventory{TakeInventory: inventory}}).Inventories
+			inventory.From = page.Next
+			return len(page.Stores[0].Names) / block.ShardNameBytes, len(page.Next) > 0
+		},
+		"needs": func() (int, bool) {
+			b.tell(three()[2], 2, false)
+			page := b.askOverdue(&pb.Query{Op: &pb.Query_Inspect{Inspect: inspect}}).Inspection
+			inspect.From = page.Next
+			return len(page.Needs), len(page.Next) > 0
+		},
+	} {
+		var pages []int
+		for more := true; more && len(pages) < 20; {
+			var entries int
+			entries, more = turn()
+			pages = append(pages, entries)
+		}
+		if !slices.Equal(pages, []int{1, 1, 1, 1}) {
+			t.Errorf("%s: the pages had %v", name, pages)
 		}
 	}
 }

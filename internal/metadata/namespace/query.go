@@ -176,7 +176,7 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 
 	known, start := blockRows{}, uint64(0)
 	for _, b := range file.Blocks {
-		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage {
+		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage || len(found.Places) > 0 && t.rows.Overdue() {
 			break
 		}
 		if start += uint64(b.Size); start <= found.Offset {
