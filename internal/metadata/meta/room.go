@@ -14,6 +14,9 @@ import (
 )
 
 const (
+	// kindShort is one byte, which is 1 while the sender is short of room. It needs no answer.
+	kindShort = transport.KindMeta + 8
+
 	// Three quarters of the reserve, up to maxKeptBytes, are kept from commits that add files.
 	maxKeptBytes = 768 << 20
 	measureEvery = 50 * time.Millisecond

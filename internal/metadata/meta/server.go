@@ -32,7 +32,6 @@ const (
 	kindQuery
 	kindLook
 	kindPresent // nothing, answered by nothing
-	kindShort   // one byte, which is 1 while the sender is short of room; it has no answer
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
