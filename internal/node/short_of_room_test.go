@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 )
@@ -84,26 +83,20 @@ func TestCommitsLeaveFollowersRoomForDeleting(t *testing.T) {
 	must(t, err)
 	s.awaitSettled(nodes)
 	s.publishCopies(c, 1)
-	// A refusal may be that of a new leader, so there are several tries.
-	taken := false
-	for try := 0; try < 10 && !taken; try++ {
+	s.await("commits that add files are refused by a leader that has room, since its followers have none", func() bool {
 		leader := s.leaderOfTiles(c, nodes)
 		for p, gauge := range gauges {
-			if gauge.Store(1 << 20); p == leader {
+			if p == leader {
 				gauge.Store(3 << 30)
+			} else {
+				gauge.Store(1 << 20)
 			}
 		}
-		for range 10 {
-			time.Sleep(100 * time.Millisecond) // It is longer than a measure lasts.
-			if err = s.change(c, client.Put("new", client.Bytes(nil))); client.Code(err) != client.Full {
-				must(t, err)
-			}
+		if err = s.change(c, client.Put("new", client.Bytes(nil))); client.Code(err) != client.Full {
+			must(t, err)
 		}
-		taken = err == nil
-	}
-	if taken {
-		t.Fatal("commits that add files are taken although both followers have only the room that is kept for deleting")
-	}
+		return err != nil && s.leaderOfTiles(c, nodes) == leader
+	})
 	// One follower that is short is gone round.
 	leader := s.leaderOfTiles(c, nodes)
 	for _, gauge := range gauges {
