@@ -85,7 +85,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	}
 	t := &pb.Transaction{
 		Ref: refOf(s.header, prefix, s.header.TransactionsBegun), Kind: begin.Kind, Base: base, Pinned: []uint64{base},
-		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes,
+		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes, ExactConditions: begin.ExactConditions,
 	}
 	if t.Upload = begin.Upload; t.Upload != nil {
 		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.
@@ -201,6 +201,7 @@ func (s step) discard(lease *pb.Lease, reason *errs.Error) {
 // end lets go of all that a transaction holds but its intents. Only a client's has its fate remembered.
 func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 	t := lease.Transaction
+	s.dismissWaiter(t)
 	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
 		s.batch.Put(textKey(tableFates, t.Ref), fate)
 	} else {
