@@ -71,7 +71,7 @@ func FuzzFrames(f *testing.F) {
 	})
 }
 
-const greetingHeaders = "Varve-Wire: 1\r\nVarve-Cluster: c\r\nVarve-From: %s\r\nVarve-To: %s\r\n"
+const greetingHeaders = "Varve-Wire: " + wireVersion + "\r\nVarve-Cluster: c\r\nVarve-From: %s\r\nVarve-To: %s\r\n"
 
 // FuzzCallers plays any caller to a Net. A handler may see only what was sent, under a greeting for this very node, and
 // the Net must go on serving others.

@@ -16,7 +16,8 @@ import (
 // Every link and stream starts with an HTTP request and a response. Each says in its headers who sent
 // it and who it is for, and each side checks the other's.
 const (
-	wireVersion = "1"
+	// wireVersion keeps apart the members of one cluster whose builds would apply one log differently.
+	wireVersion = "2"
 
 	wireHeader    = "Varve-Wire"
 	clusterHeader = "Varve-Cluster"

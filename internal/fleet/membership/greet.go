@@ -110,8 +110,8 @@ func (m *Member) checkSuccession(ctx context.Context, node *clusterpb.Node) erro
 	return nil
 }
 
-// checkFormats is asked at both ends of a join, since the other may be a build that does not ask. A directory opens only
-// in the format that it joined with, so no two members ever differ.
+// checkFormats is asked at both ends of a join, since the other may be a build that does not ask. Members differ only
+// while their cluster is being upgraded, and the transport then keeps them apart.
 func checkFormats(address, member, newcomer string) error {
 	if member == newcomer {
 		return nil
@@ -124,7 +124,7 @@ func checkFormats(address, member, newcomer string) error {
 // seek greets other nodes by address for as long as links cannot do the job. It also does so at each start,
 // since they may still dial an address that this node had for a while, and that the map never showed.
 func (m *Member) seek(ctx context.Context) {
-	reached := map[string]bool{}
+	reached, foreign := map[string]bool{}, map[string]bool{}
 	for round := 0; ctx.Err() == nil; round++ {
 		rest := m.round
 		if lost := m.lost(); lost || round < openingRounds {
@@ -134,6 +134,10 @@ func (m *Member) seek(ctx context.Context) {
 				if standing.GetClusterId() == m.Identity.ClusterId {
 					reached[addresses[i]] = true
 					m.takeIn(standing, lost)
+					if address := addresses[i]; standing.Formats != "" && standing.Formats != m.Formats && !foreign[address] {
+						foreign[address] = true
+						m.Log.Warn("a member has another data format, and counts as down until both run one build", "address", address, "format", standing.Formats)
+					}
 				}
 			}
 			if len(m.Maps.Map().Cells()) > 1 {

@@ -51,7 +51,7 @@ type Config struct {
 	RepairAfter time.Duration
 	// Cores is what the node says of itself, or 0.
 	Cores uint32
-	// Formats names what this build stores and sends. All members agree on it.
+	// Formats names what this build stores and sends. Members serve together only if they agree on it.
 	Formats string
 	// Dial is nil for TCP.
 	Dial Dial
