@@ -33,11 +33,12 @@ func (c *Client) CreateSnapshot(ctx context.Context, namespace, ref, name string
 }
 
 // DeleteSnapshot lets a snapshot's version expire like any other. The name stays taken.
+// It ends in Unknown while one of the namespace's replicas cannot be told, since that one may go on serving the snapshot.
 func (c *Client) DeleteSnapshot(ctx context.Context, namespace, name string) error {
 	if err := names.CheckNamespace(namespace); err != nil {
 		return err
 	}
-	w := write{client: c, namespace: namespace, advice: "it is safe to repeat: if the snapshot was deleted, it is then not found"}
+	w := write{client: c, namespace: namespace, removes: true, advice: "it is safe to repeat: if the snapshot was deleted, it is then not found"}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		return c.call(ctx, gateway, "DeleteSnapshot", &varvepb.DeleteSnapshotRequest{Namespace: namespace, Name: name, RequestId: id}, out)
 	}

@@ -30,6 +30,8 @@ type write struct {
 	advice string
 	// brief says that its answer should take no time to speak of.
 	brief bool
+	// removes says that the log's record is not enough. The gateway must also have told every replica.
+	removes bool
 	// send makes one attempt.
 	send func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure
 }
@@ -48,6 +50,11 @@ func (w *write) run(ctx context.Context) (Outcome, error) {
 		f, doubt := w.resend(ctx, r, id, &out)
 		if f != nil && doubt && !f.err.Settled {
 			f = w.client.settle(ctx, r, w.namespace, id, &out, f, w.advice)
+			if w.removes && (f == nil || f.err.Code == NotFound) {
+				if f, _ = w.resend(ctx, r, id, &out); f != nil && !f.err.Settled {
+					return Outcome{}, unknown(f.err, w.advice)
+				}
+			}
 		}
 		if f == nil {
 			return w.client.applied(w.namespace, id, &out), nil

@@ -126,7 +126,18 @@ func (g *Gateway) DeleteSnapshot(ctx context.Context, r *varvepb.DeleteSnapshotR
 		return nil, err
 	}
 	del := &pb.Command_DeleteSnapshot{DeleteSnapshot: &pb.DeleteSnapshot{Name: r.Name}}
-	return g.decide(ctx, r.Namespace, &pb.Command{Request: r.RequestId, Op: del})
+	ns, err := g.lookup(ctx, r.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := g.decideIn(ctx, ns, &pb.Command{Request: r.RequestId, Op: del})
+	// Whoever repeats a removal takes "not found" for its success, so that too waits for the replicas.
+	if refusal := errs.From(err, errs.Unknown); err == nil || refusal.Settled && refusal.Code == errs.NotFound {
+		if err := g.withdrawSnapshot(ctx, ns, r.Name, err == nil); err != nil {
+			return nil, err
+		}
+	}
+	return outcome, err
 }
 
 // ListSnapshots returns one page of a namespace's snapshots, by name.

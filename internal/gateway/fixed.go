@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -62,4 +64,39 @@ func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *
 		}
 	}
 	return answer, nil
+}
+
+// withdrawSnapshot returns nil once no replica would serve a removed snapshot in an outage. Unless it is known to be removed, the
+// leader is asked: a name that was never given may be yet.
+func (g *Gateway) withdrawSnapshot(ctx context.Context, ns *clusterpb.Namespace, name string, removed bool) error {
+	if !removed {
+		if answer, _, err := g.meta.Query(ctx, ns, namespace.ReadOf(name)); answer == nil {
+			return errs.New(errs.Unknown, "snapshot %q was not there to remove, but a replica may not have heard of that (%v)", name, err)
+		} else if !answer.Withdrawn {
+			return nil
+		}
+	}
+	// This node's map may be too old to have all the voters.
+	answer, _, err := g.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
+	if err != nil && !answer.GetWithdrawn() {
+		return errs.New(errs.Unknown, "snapshot %q is removed, but a replica may not have heard of that (%v)", name, err)
+	}
+	return g.errUnheard("snapshot", name, g.meta.Withdraw(ctx, ns, name, answer.Voters))
+}
+
+// withdrawNamespace is needed only if it has had a snapshot. Otherwise no replica serves it unless the root vouches for its name,
+// or the reader asks for the very one that the replica has.
+func (g *Gateway) withdrawNamespace(ctx context.Context, ns *clusterpb.Namespace, tombstone *clusterpb.Tombstone) error {
+	if !tombstone.NameRetired {
+		return nil
+	}
+	return g.errUnheard("namespace", ns.Name, g.meta.Withdraw(ctx, ns, "", nil))
+}
+
+func (g *Gateway) errUnheard(kind, name string, replicas []uint64) error {
+	if len(replicas) == 0 {
+		return nil
+	}
+	return errs.New(errs.Unknown, "%s %q is removed, but %s cannot be told, and may go on serving it if it is only cut off", kind, name,
+		strings.Join(g.replicaNames(replicas), " and "))
 }

@@ -122,9 +122,9 @@ func (g *Gateway) UpdateNamespace(ctx context.Context, r *varvepb.UpdateNamespac
 // DeleteNamespace seals a namespace in its own log, and then has the root cite the seal (rule 5).
 func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespaceRequest) (*varvepb.DeleteNamespaceResponse, error) {
 	ns, err := g.lookupFresh(ctx, r.Name)
-	switch {
-	case r.Id != 0 && g.maps.Map().NamespaceByID(r.Id).GetTombstone() != nil:
-		return &varvepb.DeleteNamespaceResponse{}, nil
+	switch deleted := g.maps.Map().NamespaceByID(r.Id); {
+	case r.Id != 0 && deleted.GetTombstone() != nil:
+		return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, deleted, deleted.Tombstone)
 	case err != nil:
 		return nil, err
 	case r.Id != 0 && r.Id != ns.Id:
@@ -139,7 +139,9 @@ func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 		doubt = true
 		tombstone := &clusterpb.Tombstone{SealIndex: sealed.Header.SealIndex, NameRetired: sealed.Header.HadSnapshot}
 		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: tombstone}
-		_, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}})
+		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
+			return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, ns, tombstone)
+		}
 	}
 	if err != nil && doubt {
 		err = errs.New(errs.Unknown, "the namespace may be sealed but not yet removed (%v); remove it again", err)

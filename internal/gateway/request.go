@@ -116,6 +116,10 @@ func (g *Gateway) decide(ctx context.Context, name string, command *pb.Command) 
 	if err != nil {
 		return nil, err
 	}
+	return g.decideIn(ctx, ns, command)
+}
+
+func (g *Gateway) decideIn(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command) (*varvepb.Outcome, error) {
 	// What ends a doubt or a transaction is never refused, since it leaves less to do.
 	flow := flowOf(ctx, ns)
 	if command.GetSettle() == nil && command.GetCommitTransaction() == nil {

@@ -45,9 +45,9 @@ func TestAMajorityVouchesForASnapshotWhoseLeaderDoesNotAnswer(t *testing.T) {
 }
 
 func TestARemovedSnapshotIsGoneInAnOutageIfAnyReplicaInReachKnowsThat(t *testing.T) {
-	l, ctx := newLaggard(t, "draft"), t.Context()
-	l.cut(l.follower, l.fellows)
-	l.removeSnapshot("draft")
+	l, ctx := newLaggardReplacedAfter(t, "draft", time.Hour), t.Context()
+	l.cut(l.follower, l.rest) // It must not be told.
+	l.wantUnheard("draft", func(c *client.Client) error { return c.DeleteSnapshot(ctx, "tiles", "draft") })
 	// No two replicas reach each other, and the other nodes reach them all.
 	replicas := []string{l.follower.Advertise, l.fellows[0].Advertise, l.fellows[1].Advertise}
 	l.partition(func(a, b string) bool { return a != b && slices.Contains(replicas, a) && slices.Contains(replicas, b) })

@@ -34,6 +34,8 @@ const (
 type site struct {
 	t  *testing.T
 	id string
+	// replaceAfter, unless it is 0, is that of the nodes that found starts.
+	replaceAfter time.Duration
 
 	mu    sync.Mutex
 	ports map[string]string
@@ -182,7 +184,7 @@ func (s *site) found(zones string) []*process {
 	join := []string{"n1:1", "n2:1"}[:min(2, len(zones))]
 	for i, zone := range zones {
 		config := blank(fmt.Sprint("n", i+1), string(zone), join...)
-		config.SmallCluster = len(zones)
+		config.SmallCluster, config.ReplaceAfter = len(zones), s.replaceAfter
 		if len(zones) == 3 {
 			config.SmallCluster = 4 // three copies, with no store to spare
 		}

@@ -22,7 +22,12 @@ type laggard struct {
 }
 
 func newLaggard(t *testing.T, snapshot string) laggard {
+	return newLaggardReplacedAfter(t, snapshot, 0)
+}
+
+func newLaggardReplacedAfter(t *testing.T, snapshot string, replaceAfter time.Duration) laggard {
 	s, ctx := newSite(t), t.Context()
+	s.replaceAfter = replaceAfter
 	nodes := s.found("abcde")
 	l := laggard{site: s, far: s.client(nodes[0])}
 	_, err := l.far.CreateNamespace(ctx, "tiles", copiesOn(2))
@@ -113,14 +118,15 @@ func TestARemovedSnapshotIsGoneAtAFollowerThatIsCutOffFromItsFellows(t *testing.
 	}
 }
 
-// A node that reaches nobody cannot tell this from an outage, in which snapshots must read (journal, bug 21).
+// A node that reaches nobody cannot tell this from an outage, in which snapshots must read. So it is the removal that waits.
 func TestASnapshotReadsAtAReplicaThatReachesNobody(t *testing.T) {
-	l := newLaggard(t, "draft")
+	l := newLaggardReplacedAfter(t, "draft", time.Hour)
 	l.cut(l.follower, l.rest)
 	l.await("the snapshot reads", func() bool { return l.list(t.Context(), "draft") == "old" })
 	l.await("its version reads", func() bool { return l.list(t.Context(), "v1") == "old" })
-	l.removeSnapshot("draft")
-	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removed snapshot reads at a replica that is cut off from every other node")
+	for range 2 { // The second finds it removed, and must not say so either.
+		l.wantUnheard("draft", func(c *client.Client) error { return c.DeleteSnapshot(t.Context(), "tiles", "draft") })
+	}
 	l.heal()
 	l.await("the snapshot is gone", func() bool { return l.list(t.Context(), "draft") == client.NotFound })
 }
@@ -139,6 +145,7 @@ func TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName(t *testing.T
 	if got := l.list(ctx, "v1"); got != client.Unavailable {
 		t.Fatalf("version 1 was acknowledged with \"new\", and a node that knows nothing of that gave %q", got)
 	}
+	knownbug.Expect(t, "21", l.answer(begun, "v1") == "old", "a replica that is cut off serves a deleted namespace to a reader who gives its ID")
 	l.heal()
 	l.await("the successor reads", func() bool { return l.list(ctx, "v1") == "new" })
 	if got := l.answer(begun, "v1"); got != client.NotFound {

@@ -237,6 +237,60 @@ func (x *MapQuery) GetArchived() uint64 {
 	return 0
 }
 
+// Withdrawal tells a replica of a removal that has been committed. Another node that is sent it passes it on.
+type Withdrawal struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint64                 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Empty if it is the namespace that has been deleted.
+	Snapshot      string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawal) Reset() {
+	*x = Withdrawal{}
+	mi := &file_metapb_meta_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawal) ProtoMessage() {}
+
+func (x *Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_metapb_meta_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
+func (*Withdrawal) Descriptor() ([]byte, []int) {
+	return file_metapb_meta_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Withdrawal) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
 var File_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_metapb_meta_proto_rawDesc = "" +
@@ -258,7 +312,11 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\x06absent\x18\x04 \x01(\bR\x06absent\"<\n" +
 	"\bMapQuery\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
-	"\barchived\x18d \x01(\x06R\barchivedB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
+	"\barchived\x18d \x01(\x06R\barchived\"B\n" +
+	"\n" +
+	"Withdrawal\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshotB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
 
 var (
 	file_metapb_meta_proto_rawDescOnce sync.Once
@@ -272,11 +330,12 @@ func file_metapb_meta_proto_rawDescGZIP() []byte {
 	return file_metapb_meta_proto_rawDescData
 }
 
-var file_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_metapb_meta_proto_goTypes = []any{
-	(*Request)(nil),  // 0: varve.meta.Request
-	(*Reply)(nil),    // 1: varve.meta.Reply
-	(*MapQuery)(nil), // 2: varve.meta.MapQuery
+	(*Request)(nil),    // 0: varve.meta.Request
+	(*Reply)(nil),      // 1: varve.meta.Reply
+	(*MapQuery)(nil),   // 2: varve.meta.MapQuery
+	(*Withdrawal)(nil), // 3: varve.meta.Withdrawal
 }
 var file_metapb_meta_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -297,7 +356,7 @@ func file_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metapb_meta_proto_rawDesc), len(file_metapb_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

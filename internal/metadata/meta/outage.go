@@ -98,15 +98,20 @@ func (c *Client) suspect(replica uint64) bool {
 
 // look is findsLeader for another node.
 func (s *Server) look(ctx context.Context, c call) {
+	s.aside(c, func() { c.reply(&metapb.Reply{Elsewhere: !NewClient(s.net, s.maps).findsLeader(ctx, c.Group)}, nil) })
+}
+
+// aside moves work that may wait for other nodes off the goroutine of a link.
+func (s *Server) aside(c call, run func()) {
 	select {
 	case s.looks <- struct{}{}:
 	default:
-		c.refuse(errs.New(errs.Overloaded, "too many nodes ask for a leader"))
+		c.refuse(errs.New(errs.Overloaded, "too many nodes ask this one to reach others"))
 		return
 	}
 	go func() {
 		defer func() { <-s.looks }()
-		c.reply(&metapb.Reply{Elsewhere: !NewClient(s.net, s.maps).findsLeader(ctx, c.Group)}, nil)
+		run()
 	}()
 }
 

@@ -111,6 +111,11 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 	if err := query.UnmarshalVT(c.Body); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed query: %v", err)
 	}
+	if c.ThisReplica && query.Ref != "" {
+		if answer := namespace.AnswerIfWithdrawn(query, func(snapshot string) bool { return s.withdrawals.has(withdrawal{c.Group, snapshot}) }); answer != nil {
+			return answer, nil
+		}
+	}
 	var voters []uint64
 	if c.Vouch {
 		voters = s.host.Vouch(c.Group, func(entry []byte) bool { return namespace.MayWithdraw(entry, query) })

@@ -32,6 +32,7 @@ const (
 	kindQuery
 	kindLook
 	kindPresent // nothing, answered by nothing
+	kindWithdraw
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -72,6 +73,8 @@ type Server struct {
 	ahead    decodedAhead
 	batches  *admission.Limiter
 	room     room
+	// withdrawals are the removals that this node has been told of, beside its logs.
+	withdrawals withdrawals
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	stop    context.CancelFunc
@@ -86,6 +89,8 @@ func Open(c Config) (*Server, error) {
 		looks:   make(chan struct{}, maxLooks),
 		prompts: make(chan *replica, maxWaitingPrompts),
 		batches: admission.NewLimiter("commits", queueDelay),
+
+		withdrawals: withdrawals{told: map[withdrawal]bool{}},
 	}
 	host, err := consensus.Open(consensus.Config{
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
@@ -110,6 +115,7 @@ func Open(c Config) (*Server, error) {
 	s.handle(kindQuery, s.query)
 	s.net.Handle(kindPresent, s.handlePresent)
 	s.handle(kindLook, func(c call) { s.look(ctx, c) })
+	s.handle(kindWithdraw, func(c call) { s.withdraw(ctx, c) })
 	return s, nil
 }
 

@@ -18,9 +18,13 @@ func readSnapshot(rows *tables.Reader, name string) (*pb.Snapshot, error) {
 	case !found:
 		return nil, errs.New(errs.NotFound, "there is no snapshot or branch %q", name)
 	case snapshot.Deleted:
-		return nil, errs.New(errs.NotFound, "the snapshot %q has been removed", name)
+		return nil, errRemoved(name)
 	}
 	return snapshot, nil
+}
+
+func errRemoved(snapshot string) *errs.Error {
+	return errs.New(errs.NotFound, "the snapshot %q has been removed", snapshot)
 }
 
 // createSnapshot touches no block. A name is given once, so that a citation cannot come to mean other bytes.

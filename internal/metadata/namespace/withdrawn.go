@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -32,4 +33,23 @@ func MayWithdraw(entry []byte, asked *pb.Query) bool {
 		return slices.Contains(snapshotsOf(asked), removal.Name)
 	}
 	return d.entryErr != nil || d.command.GetSeal() != nil
+}
+
+// ReadOf returns a cheap query that the removal of a snapshot withdraws, or for "" only the deletion of the namespace.
+func ReadOf(snapshot string) *pb.Query {
+	return &pb.Query{Ref: cmp.Or(snapshot, names.VersionRef(0)), Op: &pb.Query_List{List: &pb.List{Prefix: "/"}}}
+}
+
+// AnswerIfWithdrawn returns what the rows will answer once they have the removals that a replica has been told of, or nil if
+// the query reads none of that. `told` is asked about snapshots, and about "" for the namespace.
+func AnswerIfWithdrawn(asked *pb.Query, told func(snapshot string) bool) *pb.Answer {
+	if told("") {
+		return &pb.Answer{Error: errSealed(), Withdrawn: true}
+	}
+	for _, name := range snapshotsOf(asked) {
+		if told(name) {
+			return &pb.Answer{Error: errRemoved(name), Withdrawn: true}
+		}
+	}
+	return nil
 }

@@ -76,13 +76,22 @@ class Session:
         except Failure as failure:
             raise (_unknown(failure, advice) if doubt and not failure.settled else failure.unapplied()) from None
 
-    def write(self, namespace: str, method: str, request: Callable[[Message], Message], advice: str) -> Message:
-        """Calls a method whose request holds an ID."""
+    def write(
+        self, namespace: str, method: str, request: Callable[[Message], Message], advice: str, removes: bool = False
+    ) -> Message:
+        """Calls a method whose request holds an ID.
+
+        If it removes, the log's record is not enough: a gateway must also have told every replica. So it ends a doubt
+        by being sent again, and not by Settle.
+        """
 
         def send(url: str, write: Write) -> Message:
             return self.transport.call(url, namespace, method, request(write.mint()))
 
-        return Write(self, namespace, advice).run(send)
+        def again(request_id: Message) -> Message:
+            return self._repeat(namespace, lambda url: self.transport.call(url, namespace, method, request(request_id)))
+
+        return Write(self, namespace, advice, resolve=again if removes else None).run(send)
 
     def settle(self, namespace: str, request_id: Message) -> Message:
         request = {"namespace": namespace, "request_id": request_id}
@@ -126,7 +135,15 @@ class Write:
     or Settle has cancelled it. So at most one is ever in doubt, and only the log's record ends that doubt.
     """
 
-    def __init__(self, session: Session, namespace: str, advice: str, spread: bool = False) -> None:
+    def __init__(
+        self,
+        session: Session,
+        namespace: str,
+        advice: str,
+        spread: bool = False,
+        resolve: Callable[[Message], Message] | None = None,
+    ) -> None:
+        self._resolve = resolve or (lambda request_id: session.settle(namespace, request_id))
         self._session, self._namespace, self._advice = session, namespace, advice
         self._id: Message | None = None
         self.attempts = session.attempts(None if spread else namespace)
@@ -162,7 +179,7 @@ class Write:
 
     def _settle(self, request_id: Message, cause: Failure) -> Message:
         try:
-            return self._session.settle(self._namespace, request_id)
+            return self._resolve(request_id)
         except Failure as failure:
             if failure.settled and not failure.doubt:
                 raise

@@ -344,7 +344,7 @@ class Client:
         """Lets its version expire like any other. The name stays taken."""
         request = {"namespace": namespace, "name": name}
         advice = "it is safe to repeat: if the snapshot was deleted, it is then not found"
-        self._session.write(namespace, "DeleteSnapshot", lambda id: {**request, "request_id": id}, advice)
+        self._session.write(namespace, "DeleteSnapshot", lambda id: {**request, "request_id": id}, advice, removes=True)
 
     def snapshots(self, namespace: str) -> Iterator[Snapshot]:
         page: Message = {"next": ""}

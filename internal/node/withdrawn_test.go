@@ -1,0 +1,89 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+)
+
+// hasty is far, with less patience.
+func (l laggard) hasty() *client.Client {
+	c, err := client.New(client.Config{
+		Endpoints: []string{l.fellows[0].Advertise, l.fellows[1].Advertise}, OnlyEndpoints: true, Transport: l.transport(), RetryBudget: 5 * time.Second,
+	})
+	must(l.t, err)
+	l.t.Cleanup(c.Close)
+	return c
+}
+
+// wantUnheard is for a removal that the follower cannot be told of. It is applied all the same.
+func (l laggard) wantUnheard(ref string, remove func(*client.Client) error) {
+	l.t.Helper()
+	var err error
+	c := l.hasty()
+	l.await("the removal reaches the log", func() bool { err = remove(c); return client.Code(err) != client.Unavailable })
+	if client.Code(err) != client.Unknown {
+		l.t.Fatalf("the removal gave %v, and %s then gave %q at a replica that is cut off", err, ref, l.answer(l.t.Context(), ref))
+	}
+	l.await("the others have applied the removal", func() bool {
+		_, err := l.far.List(l.t.Context(), client.Address{Namespace: "tiles", Ref: ref}, client.ListOptions{})
+		return client.Code(err) == client.NotFound
+	})
+}
+
+// The follower never gets the entry. Other nodes pass the news on, and then it loses them too.
+func TestARemovedSnapshotIsGoneAtAReplicaThatIsCutOffOnceTheRemovalIsAcknowledged(t *testing.T) {
+	l, ctx := newLaggard(t, "draft"), t.Context()
+	l.cut(l.follower, l.fellows)
+	l.removeSnapshot("draft")
+	l.cut(l.follower, l.rest)
+	if got := l.answer(ctx, "draft"); got != client.NotFound {
+		t.Fatalf("the removed snapshot gave %q", got)
+	}
+	if got := l.answer(ctx, "v1"); got != "old" {
+		t.Fatalf("its version gave %q", got)
+	}
+}
+
+func TestRemovingASnapshotThatWasNeverMadeDoesNotHideALaterOne(t *testing.T) {
+	l, ctx := newLaggard(t, ""), t.Context()
+	if err := l.far.DeleteSnapshot(ctx, "tiles", "draft"); client.Code(err) != client.NotFound {
+		t.Fatalf("the removal gave %v", err)
+	}
+	_, err := l.far.CreateSnapshot(ctx, "tiles", "", "draft")
+	must(t, err)
+	replicas := []string{l.follower.Advertise, l.fellows[0].Advertise, l.fellows[1].Advertise}
+	l.partition(func(a, b string) bool { return a != b && slices.Contains(replicas, a) && slices.Contains(replicas, b) })
+	l.askOutsider()
+	if got := l.answer(ctx, "draft"); got != "old" {
+		t.Fatalf("in an outage the snapshot gave %q", got)
+	}
+}
+
+// Its name is never given again, so a replica serves its versions without the root.
+func TestTheDeletionOfANamespaceThatHadASnapshotWaitsForAReplicaThatReachesNobody(t *testing.T) {
+	l, ctx := newLaggardReplacedAfter(t, "draft", time.Hour), t.Context()
+	l.removeSnapshot("draft")
+	l.cut(l.follower, l.rest)
+	l.await("the others have a root and a leader", func() bool {
+		_, rootErr := l.far.ListNamespaces(ctx)
+		_, err := l.far.GetNamespace(ctx, "tiles")
+		return rootErr == nil && err == nil
+	})
+	l.wantUnheard("v1", func(c *client.Client) error { return c.DeleteNamespace(ctx, "tiles") })
+}
+
+// To wait for longer would be to wait for ever for a node that has died (journal, bug 21).
+func TestARemovalDoesNotWaitForAReplicaThatHasBeenReplaced(t *testing.T) {
+	l, ctx := newLaggardReplacedAfter(t, "draft", 5*time.Second), t.Context()
+	l.cut(l.follower, l.rest)
+	l.await("the follower is replaced", func() bool {
+		ns, err := l.far.GetNamespace(ctx, "tiles")
+		return err == nil && !slices.Contains(ns.Replicas, l.follower.Name)
+	})
+	l.removeSnapshot("draft")
+	knownbug.Expect(t, "21", l.answer(ctx, "draft") == "old", "a removed snapshot reads at a replica that has been cut off for so long that it was replaced")
+}
