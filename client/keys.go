@@ -68,17 +68,24 @@ func (c *Client) UpdateKey(ctx context.Context, name string, rights map[string]R
 
 // RevokeKey ends a key for good, within 10 seconds on every gateway that can reach the root group.
 func (c *Client) RevokeKey(ctx context.Context, name string) error {
+	_, err := c.RevokeKeyEverywhere(ctx, name)
+	return err
+}
+
+// RevokeKeyEverywhere is RevokeKey, and names the gateways that could not be told. All others refuse the key from now on.
+func (c *Client) RevokeKeyEverywhere(ctx context.Context, name string) (unheardBy []string, err error) {
 	keys, err := c.ListKeys(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	i := slices.IndexFunc(keys, func(key Key) bool { return key.Name == name })
 	if i < 0 {
-		return errs.New(NotFound, "there is no key %.80q", name)
+		return nil, errs.New(NotFound, "there is no key %.80q", name)
 	}
 	// By its access key, so that a late retry cannot revoke a successor of the same name.
-	_, err = c.changeKey(ctx, "RevokeKey", &varvepb.RevokeKeyRequest{AccessKey: keys[i].AccessKey}, "see whether the key is still listed, and revoke it again if so")
-	return err
+	var out varvepb.Key
+	err = c.change(ctx, "RevokeKey", &varvepb.RevokeKeyRequest{AccessKey: keys[i].AccessKey}, &out, "see whether the key is still listed, and revoke it again if so")
+	return out.UnheardBy, err
 }
 
 func (c *Client) changeKey(ctx context.Context, method string, in request, advice string) (Key, error) {

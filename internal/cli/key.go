@@ -128,10 +128,15 @@ func (a *app) listKeys(ctx context.Context, c *client.Client, _ []string) error 
 }
 
 func (a *app) revokeKey(ctx context.Context, c *client.Client, args []string) error {
-	if err := c.RevokeKey(ctx, args[0]); err != nil {
+	unheardBy, err := c.RevokeKeyEverywhere(ctx, args[0])
+	if err != nil {
 		return err
 	}
-	return a.print(map[string]string{"revoked": args[0]}, func(p page) { p.line("revoked the key %s", args[0]) })
+	return a.print(map[string]any{"revoked": args[0], "unheard_by": append([]string{}, unheardBy...)}, func(p page) {
+		if p.line("revoked the key %s", args[0]); len(unheardBy) > 0 {
+			p.line("these gateways could not be told, and take it for as long as they run cut off from the others: %s", strings.Join(unheardBy, ", "))
+		}
+	})
 }
 
 func describeKey(p page, key client.Key) {

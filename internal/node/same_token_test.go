@@ -45,8 +45,9 @@ func TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn(t *testing.T) {
 			t.Errorf("the other cluster answers %s with %d %s, and with %v", name, a.status, a.body, err)
 		}
 	}
-	knownbug.Expect(t, "27, with the common first key", strings.Contains(get(l.first).body, "NoSuchKey"),
-		"an S3 client that has the first key's common name, from an older config, is told by the other cluster that an acknowledged file is not there")
+	if a := get(olderFirstKey(token)); a.status != http.StatusForbidden {
+		t.Errorf("the other cluster answers the first key of an older config with %d %s", a.status, a.body)
+	}
 	knownbug.Expect(t, "27, without a key", strings.Contains(get(client.Key{}).body, "NoSuchKey"),
 		"an S3 client without a key is told by another cluster, which has a public namespace of the same name, that an acknowledged file is not there")
 }

@@ -57,6 +57,8 @@ class Client:
     def rpc(self, method, timeout=None, **request):
         if self.ns:
             request["name" if method.endswith("Namespace") else "namespace"] = self.ns
+        if method == "DrainNode":
+            request["seen_epoch"] = str(2**63)  # whatever has happened to the node
         call, reply = self.http("POST", "/v1/" + method, json.dumps(request).encode(), timeout=timeout)
         return call, reply and json.loads(reply[1])
 

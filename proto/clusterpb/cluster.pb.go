@@ -993,8 +993,10 @@ type Key struct {
 	// In the order of their namespaces, and none with the right NONE.
 	Grants []*varvepb.Grant `protobuf:"bytes,4,rep,name=grants,proto3" json:"grants,omitempty"`
 	// For good. The record stays, so that the news spreads.
-	Revoked       bool   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revoked bool   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Epoch   uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The console's sessions that began up to this second have been ended.
+	SignedOutUnix int64 `protobuf:"varint,215,opt,name=signed_out_unix,json=signedOutUnix,proto3" json:"signed_out_unix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1069,13 @@ func (x *Key) GetRevoked() bool {
 func (x *Key) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Key) GetSignedOutUnix() int64 {
+	if x != nil {
+		return x.SignedOutUnix
 	}
 	return 0
 }
@@ -2055,7 +2064,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"seal_index\x18\x01 \x01(\x04R\tsealIndex\x12!\n" +
-	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\"\xa7\x01\n" +
+	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\"\xd0\x01\n" +
 	"\x03Key\x12\x1d\n" +
 	"\n" +
 	"access_key\x18\x01 \x01(\tR\taccessKey\x12\x12\n" +
@@ -2063,7 +2072,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05admin\x18\x03 \x01(\bR\x05admin\x12'\n" +
 	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\x8a\x03\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
+	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\x8a\x03\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +

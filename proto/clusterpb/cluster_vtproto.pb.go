@@ -271,6 +271,7 @@ func (m *Key) CloneVT() *Key {
 	r.Admin = m.Admin
 	r.Revoked = m.Revoked
 	r.Epoch = m.Epoch
+	r.SignedOutUnix = m.SignedOutUnix
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*varvepb.Grant, len(rhs))
 		for k, v := range rhs {
@@ -1471,6 +1472,13 @@ func (m *Key) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SignedOutUnix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedOutUnix))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -2752,6 +2760,9 @@ func (m *Key) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.SignedOutUnix != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedOutUnix))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5265,6 +5276,25 @@ func (m *Key) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedOutUnix", wireType)
+			}
+			m.SignedOutUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedOutUnix |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

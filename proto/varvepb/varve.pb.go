@@ -793,7 +793,9 @@ type Key struct {
 	// It may do anything: in every namespace, to nodes, and to keys.
 	Admin bool `protobuf:"varint,4,opt,name=admin,proto3" json:"admin,omitempty"`
 	// In the order of their namespaces.
-	Grants        []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	Grants []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	// From RevokeKey: the gateways that could not be told. One that runs takes the key until it hears from another node.
+	UnheardBy     []string `protobuf:"bytes,215,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +861,13 @@ func (x *Key) GetAdmin() bool {
 func (x *Key) GetGrants() []*Grant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *Key) GetUnheardBy() []string {
+	if x != nil {
+		return x.UnheardBy
 	}
 	return nil
 }
@@ -2204,8 +2213,8 @@ type DrainNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cancel bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	// If set, a change is made only if the record has had none since this epoch of the map, so that a copy of the request which arrives
-	// late undoes nothing. Otherwise it is a conflict with `stale_request`, whose `head` is the epoch to ask again with. Begin with 0.
+	// A change is made only if the record has had none since this epoch of the map, so that a copy of the request which arrives
+	// late undoes nothing. Otherwise it is a conflict with `stale_request`, whose `head` is the epoch to ask again with. Begin with 0, or none.
 	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6129,7 +6138,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"may_return\x18\x05 \x01(\bR\tmayReturn\"L\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
-	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\"\x96\x01\n" +
+	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\"\xb6\x01\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6137,7 +6146,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"secret_key\x18\x03 \x01(\tR\tsecretKey\x12\x14\n" +
 	"\x05admin\x18\x04 \x01(\bR\x05admin\x12'\n" +
-	"\x06grants\x18\x05 \x03(\v2\x0f.varve.v1.GrantR\x06grants\"{\n" +
+	"\x06grants\x18\x05 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x1e\n" +
+	"\n" +
+	"unheard_by\x18\xd7\x01 \x03(\tR\tunheardBy\"{\n" +
 	"\x10CreateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12'\n" +

@@ -100,7 +100,7 @@ def test_an_operation_is_allowed_to_just_those_who_may(client, caller, public, t
     client.create_branch(ns, "work")
     txn, config, rank = client.transaction(ns, ttl=600).url(), config_of(client, caller, ns), CALLERS[caller]
     if public:
-        ask(client, "SetPublic", namespace=ns, public=True)
+        ask(client, "SetPublic", namespace=ns, public=True, seen_epoch=str(2**63))
         eventually(lambda: allowed(lambda: varve.Client(config_of(client, "none", ns)).stat(f"{ns}/kept")))
     theirs = varve.Client(config)
     table = list(operations(theirs, fsspec.filesystem("varve", **theirs.storage_options), ns, txn, tmp_path))

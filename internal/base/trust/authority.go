@@ -137,6 +137,10 @@ func (a *Authority) PEM() []byte {
 
 // Secret returns the secret that goes with an access key, whether or not there is such a key.
 func (a *Authority) Secret(accessKey string) string {
+	if accessKey == FirstAccessKey {
+		// Older configs hold this name with its plain secret, which would open every cluster of the token. No command gives out this one.
+		accessKey += " of any cluster"
+	}
 	// Letters and digits only, so that it needs no quoting in a URL or on a command line.
 	secret := base64.RawURLEncoding.AppendEncode(make([]byte, 0, 64), derive(a.secrets, accessKey)[:secretBytes])
 	for i, c := range secret {

@@ -51,7 +51,7 @@ func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*va
 
 // UpdateKey changes a key's rights in the namespaces that the request names.
 func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*varvepb.Key, error) {
-	return g.change(ctx, r.SeenEpoch, func(m *cluster.Map) (*clusterpb.Key, error) {
+	return g.change(ctx, new(r.GetSeenEpoch()), func(m *cluster.Map) (*clusterpb.Key, error) {
 		key, err := find(m.KeyNamed(r.Name), r.Name)
 		if err != nil {
 			return nil, err
@@ -73,6 +73,26 @@ func (g *Guard) RevokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest) (*va
 	})
 }
 
+// SignOut ends the console's sessions of a key that began up to a second. Any gateway takes a session, so the root must keep that.
+func (g *Guard) SignOut(ctx context.Context, accessKey string, untilUnix int64) error {
+	_, err := g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
+		key, err := find(keyIn(m, accessKey).CloneVT(), accessKey)
+		if err == nil && !key.Revoked {
+			key.SignedOutUnix = max(key.SignedOutUnix, untilUnix)
+		}
+		return key, err
+	})
+	return err
+}
+
+// SignedOut returns the last second that SignOut was given for a key, as far as this node has heard.
+func (g *Guard) SignedOut(accessKey string) int64 {
+	return keyIn(g.maps.Map(), accessKey).GetSignedOutUnix()
+}
+
+// CatchUp brings what this node knows of keys up to the root's, if that answers soon.
+func (g *Guard) CatchUp(ctx context.Context) { g.news.catchUp(ctx) }
+
 // find hides the key of anonymous callers, which only SetPublic changes.
 func find(key *clusterpb.Key, name string) (*clusterpb.Key, error) {
 	if key.GetAccessKey() == cluster.Anonymous {
@@ -90,7 +110,7 @@ func (g *Guard) SetPublic(ctx context.Context, r *varvepb.SetPublicRequest) (*va
 	if r.Public {
 		grant.Right = Read
 	}
-	_, err := g.change(ctx, r.SeenEpoch, func(m *cluster.Map) (*clusterpb.Key, error) {
+	_, err := g.change(ctx, new(r.GetSeenEpoch()), func(m *cluster.Map) (*clusterpb.Key, error) {
 		if m.Namespace(r.Namespace) == nil {
 			return nil, cmp.Or(names.CheckNamespace(r.Namespace), error(errs.New(errs.NotFound, "there is no namespace %.80q", r.Namespace)))
 		}
@@ -140,6 +160,9 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 			return nil, err
 		}
 		_, err = g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}})
+		if err == nil && key.Revoked && !g.maps.Map().Key(key.AccessKey).GetRevoked() {
+			return nil, errs.New(errs.Unknown, "the key is revoked, but this gateway has lost the root before it could tell the others; it is safe to ask again")
+		}
 		if !errs.Is(err, errs.Conflict) {
 			return g.describe(key), err
 		}

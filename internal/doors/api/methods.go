@@ -15,6 +15,14 @@ type rule[In any] func(context.Context, access.Caller, In) error
 
 func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 	g := d.gateway
+	// A gateway that is cut off goes on taking the keys that it knows, so the answer says which may be.
+	revokeKey := func(ctx context.Context, r *varvepb.RevokeKeyRequest) (*varvepb.Key, error) {
+		key, err := d.guard.RevokeKey(ctx, r)
+		if err == nil {
+			key.UnheardBy = f.TellGateways(ctx)
+		}
+		return key, err
+	}
 	return map[string]endpoint{
 		"Status":     method(f.Status, operator),
 		"ListNodes":  method(f.ListNodes, operator),
@@ -24,7 +32,7 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		"OkToStop":   method(f.OkToStop, operator),
 		"CreateKey":  method(d.guard.CreateKey, operator),
 		"UpdateKey":  method(d.guard.UpdateKey, operator),
-		"RevokeKey":  method(d.guard.RevokeKey, operator),
+		"RevokeKey":  method(revokeKey, operator),
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
 		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),

@@ -71,6 +71,8 @@ type visit struct {
 	r *http.Request
 	// accessKey is empty unless the visitor has signed in.
 	accessKey string
+	// beganUnix is when that was.
+	beganUnix int64
 	// Caller only picks the links and buttons that are shown. It is nil if the key could not be checked.
 	Caller               *access.Caller
 	Namespace, Ref, Path string

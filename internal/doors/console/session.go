@@ -38,13 +38,22 @@ func (d *door) provedKey(session string, now time.Time) string {
 	return accessKey
 }
 
-// identify takes the holder of a revoked key for a stranger, who may sign in again.
+// began returns the second in which a sound session did.
+func began(session string) int64 {
+	until, _, _ := strings.Cut(session, ".")
+	untilUnix, _ := strconv.ParseInt(until, 10, 64) // It is sound.
+	return untilUnix - int64(sessionLife.Seconds())
+}
+
+// identify takes the holder of a revoked key, or of a session that was ended, for a stranger, who may sign in again.
 func (v *visit) identify() error {
 	if cookie, err := v.r.Cookie(cookieName); err == nil {
-		v.accessKey = v.provedKey(cookie.Value, time.Now())
+		if v.accessKey = v.provedKey(cookie.Value, time.Now()); v.accessKey != "" {
+			v.beganUnix = began(cookie.Value)
+		}
 	}
 	caller, err := v.guard.Caller(v.r.Context(), v.accessKey)
-	if errs.Is(err, errs.Denied) {
+	if errs.Is(err, errs.Denied) || v.accessKey != "" && v.beganUnix <= v.guard.SignedOut(v.accessKey) {
 		v.accessKey = ""
 		caller, err = v.guard.Caller(v.r.Context(), v.accessKey)
 	}
@@ -62,12 +71,24 @@ func (v *visit) signIn() error {
 		v.showFailure("sign-in", err)
 		return nil
 	}
-	v.setSession(v.session(accessKey, time.Now().Add(sessionLife).Unix()), sessionLife)
+	if !v.guard.Open() {
+		v.guard.CatchUp(v.r.Context())
+	}
+	// It must begin after the key's last signing out. To wait for that keeps a key from changing its record more than once a second.
+	beginUnix := max(time.Now().Unix(), v.guard.SignedOut(accessKey)+1)
+	time.Sleep(min(time.Until(time.Unix(beginUnix, 0)), time.Second))
+	v.setSession(v.session(accessKey, beginUnix+int64(sessionLife.Seconds())), sessionLife)
 	return v.redirect(v.Next())
 }
 
+// signOut ends all of the key's sessions, since nothing tells this one from a copy of its cookie.
 func (v *visit) signOut() error {
 	v.setSession("", -time.Second)
+	if v.accessKey != "" && !v.guard.Open() {
+		if err := v.guard.SignOut(v.r.Context(), v.accessKey, max(time.Now().Unix(), v.beganUnix)); err != nil {
+			return errs.New(errs.Unknown, "this browser is signed out, but a copy of its cookie may still work (%v); sign in and out again later", err)
+		}
+	}
 	return v.redirect(Prefix)
 }
 

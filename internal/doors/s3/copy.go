@@ -14,7 +14,9 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -40,7 +42,10 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 	case !s.named():
 		return nil, s.errNoBucket()
 	}
-	if err := r.caller.MayRead(r.ctx, s.namespace, s.ref); err != nil {
+	// From here on the request needs both rights, wherever it is judged again.
+	ctx := r.ctx
+	r.ctx = access.While(ctx, func() error { return cmp.Or(meta.Permitted(ctx), r.caller.MayRead(ctx, s.namespace, s.ref)) })
+	if err := meta.Permitted(r.ctx); err != nil {
 		return nil, err
 	}
 	if s.Download, err = r.openVersion(r.gateway.Peek, s.address(detail), versionID); err != nil {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -49,8 +51,8 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 			return 0, err
 		}
 	}
-	// The key may have been revoked while the body came.
-	if err := r.caller.May(r.ctx, access.Write, r.namespace); err != nil {
+	// The key may have been revoked while the body came, or have lost the source of a copy.
+	if err := cmp.Or(r.caller.May(r.ctx, access.Write, r.namespace), meta.Permitted(r.ctx)); err != nil {
 		return 0, err
 	}
 	outcome, err := p.Commit(nil)

@@ -24,7 +24,7 @@ func (f *Fleet) DrainNode(ctx context.Context, r *varvepb.DrainNodeRequest) (*va
 		return nil, err
 	}
 	if node.Draining == r.Cancel {
-		if err := m.CheckUnchanged(cluster.FateEpoch(node), r.SeenEpoch); err != nil {
+		if err := m.CheckUnchanged(cluster.FateEpoch(node), new(r.GetSeenEpoch())); err != nil {
 			return nil, err
 		}
 		update := &clusterpb.UpdateNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Draining: new(!r.Cancel)}

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -39,6 +41,25 @@ func (f *Fleet) askReports(m *cluster.Map) nodeReports {
 	}
 	calls.Wait()
 	return reports
+}
+
+// TellGateways sends this node's map to every gateway, even one that is marked down, and names those that have not taken it.
+func (f *Fleet) TellGateways(ctx context.Context) (unheard []string) {
+	ctx, cancel := context.WithTimeout(ctx, answerPatience)
+	defer cancel()
+	m := f.maps.Map()
+	gateways := filter(m.Members(), (*clusterpb.Node).GetGateway)
+	unheard = make([]string, len(gateways))
+	var calls sync.WaitGroup
+	for i, node := range gateways {
+		calls.Go(func() {
+			if !membership.TellNode(ctx, f.net, m, cluster.Peer(node)) {
+				unheard[i] = node.Name
+			}
+		})
+	}
+	calls.Wait()
+	return filter(unheard, func(name string) bool { return name != "" })
 }
 
 func (reports nodeReports) silent() map[uint32]bool {

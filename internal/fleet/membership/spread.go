@@ -59,6 +59,19 @@ func TellGroup(net *transport.Net, m *cluster.Map, since, group uint64) {
 	}
 }
 
+// TellNode brings a node's map up to m, and reports whether it has said so before the context ended.
+func TellNode(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) bool {
+	for since := m.Epoch(); ctx.Err() == nil; pause(ctx, maxPushRest, nil) {
+		response, err := net.Call(ctx, peer, transport.Control, kindPing, newPush(m, since))
+		if answer := new(membershippb.Ping); err == nil && answer.UnmarshalVT(response) == nil {
+			if since = answer.Epoch; since >= m.Epoch() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (m *Member) epochOf(peer transport.Peer) uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()

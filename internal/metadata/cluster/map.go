@@ -60,12 +60,12 @@ func (m *Map) ClusterID() string { return m.clusterID }
 func (m *Map) Epoch() uint64 { return m.epoch }
 
 // CheckUnchanged refuses a request that was made before its record's last change, and says what to ask again with. It may be a late
-// copy of one that was applied, and then undone. A request that gives no epoch passes.
+// copy of one that was applied, and then undone. One that cannot be undone needs no epoch, and gives nil.
 func (m *Map) CheckUnchanged(changedAt uint64, seen *uint64) error {
 	if seen == nil || changedAt <= *seen {
 		return nil
 	}
-	err := errs.New(errs.Conflict, "it has been changed since the request was made; nothing was applied")
+	err := errs.New(errs.Conflict, "it may have been changed since the request was made, so nothing was applied; ask again with the seen_epoch %d", m.epoch)
 	err.StaleRequest, err.Head = true, m.epoch
 	return err
 }
