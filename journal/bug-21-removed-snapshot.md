@@ -14,16 +14,30 @@ A majority holds every committed entry, so the word of a majority of the same vo
 And in an outage it passed over a replica that knew of the removal, and took the word of one that did not. Now all in reach are asked, and one that knows prevails, if it says so within a second of the first answer.
 And it looked for a leader on the lane of calls, which shards can hold up and which may have to be dialled first, and took that silence for an outage: the first case still failed in two runs of five. It now goes by the control lane.
 
-**What cannot be fixed.** Take a gateway and a replica that reach nobody else. In one history the other two replicas are dead, and the snapshot must be served. In another they are alive, and have acknowledged its removal.
-The pair receives the same messages in both, none, and so gives the same answer in both. Either snapshots do not read without a majority, or a removal is not acknowledged until every replica has heard of it, so that one dead
-node stops it, or a removed snapshot reads there. Leases only choose the first after a delay. Citations exist to outlast outages, so the third stays. What is served is always what the snapshot held, since its name is never given again.
-The same goes for a deleted namespace's versions where bug 20's rule allows them, and for a cut that happens to part all seven nodes that look from the leader.
+**A replica that reaches nobody.** In one history the other two replicas are dead, and the snapshot must be served. In another they are alive, and have removed it. The replica receives the same messages in both, none.
+So either snapshots do not read without a majority, or the removal pays. Leases only choose the first after a delay, and citations exist to outlast outages.
 
 **Seen under load.** The promise check met this remainder once (P28, seed 3202, `clone_paused`). The gateway's node held a follower, had been cut off for 2 s when the removal was acknowledged, and then reached only the paused original of a copied node.
-It waited its 4 s for a leader, found none, and took its own replica's word. No majority vouched: the original had begun recovery 1.2 s before the answer, and the third replica was beyond the cut. The check still reports this as a breach.
+It waited its 4 s for a leader, found none, and took its own replica's word. No majority vouched: the original had begun recovery 1.2 s before the answer, and the third replica was beyond the cut.
 
-**The tests.** `TestAMajorityVouchesFor…`, `TestAReplicaThatIsBehindVouches…`, `TestARemovedSnapshotIsGoneInAnOutage…`, `TestALaneOfCalls…`,
-`TestARemovedSnapshotIsGoneAtAFollowerThatIsCutOffFromItsFellows`. `TestASnapshotReadsAtAReplicaThatReachesNobody` marks what remains as an expected failure.
+**The removal now pays** (`meta/withdraw.go`). Once it is committed, the gateway tells every replica, itself or through six other nodes, and acknowledges only when all have heard. Else, after 3 s, it answers `unknown` and names them.
+A replica that is told says "not found" from then on, though it lacks the entry, so one that is cut only from its fellows holds nothing up. Nor does it vouch: the paused original of a copied node, which `Vouch` cannot tell from its copy,
+no longer makes a majority with a laggard. A repeat that finds the snapshot removed waits in the same way. So does the deletion of a namespace that has had a snapshot, since only such a one is served without the root's word.
+The Go and Python clients end a removal's doubt by sending it again. The promises allow this: the removal is applied, `unknown` is never false, and no commit or read waits.
+
+**What is left**, each only at a gateway that is cut off with that replica. What is served is always what the snapshot held, since its name is never given again.
+- A replica that has been replaced (after a minute) or written off (after ten) is not waited for. It cannot be told from a dead one, and to wait for those would be to need an operator after every loss, against P39.
+- The paused original of a copied node is not told, since its copy answers.
+- A replica keeps what it was told in memory. After a restart it serves nothing until it has recovered, but it may be cut off again between that and catching up.
+- `Settle` says that the removal was applied, and clients up to ac70e00 take that for success. To say more, the log would have to record each request's kind, which is a new format.
+- A reader who gives the ID of a deleted namespace that never had a snapshot is served. To wait there would make every `ns rm` and `DeleteBucket` pay.
+- A second `ns rm` finds no such name, and says so without waiting.
+
+**The tests.** `TestAMajorityVouchesFor…`, `TestAReplicaThatIsBehindVouches…`, `TestARemovedSnapshotIsGone…` (three), `TestALaneOfCalls…`, `TestASnapshotReadsAtAReplicaThatReachesNobody`, `TestTheDeletionOfANamespaceThatHadASnapshotWaits…`,
+`TestALaggardThatWasToldOfARemoval…`. Expected failures: `TestARemovalDoesNotWaitForAReplicaThatHasBeenReplaced`, `TestSettleTellsOnlyThatARemovalWasApplied`, `TestADeletedNamespacesVersionIsNotServed…`.
 
 **The cost.** These reads now go to the leader, take a ReadIndex round, and wake an idle group; followers no longer share them. They wait for an election, and 4 to 12 s for a leader that is too slow or out of this gateway's reach. They are refused if a majority then does not vouch.
 In an outage a gateway's first read waits 4 to 6 s, and each costs about 30 small messages. In that state a query gets 4 s, not 10. Nodes have one new kind of call, and queries and answers new fields.
+
+**While one replica is dead, removals end in `unknown`**, after the client's whole time for retries: until it is back, replaced or written off. A removal takes one more fresh read, and a call to each replica.
+That call is new. A node of ac70e00 counts as told once it has applied the removal. Nothing stored has changed.

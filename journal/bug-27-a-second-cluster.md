@@ -9,6 +9,7 @@ acknowledged files, and was given versions twice. Keys and TLS did not help, sin
 The Go and Python clients take the ID from the config's `cluster_id`, which `varve dev`, `key create --write-config` and `varve config --cluster-id` write, or else from the first reply.
 
 **What cannot be had.** A blank node that its cluster cannot reach cannot tell that there is one. A request with neither an ID nor a key, as an anonymous S3 client's, holds nothing by which to tell which of two clusters is meant.
+So no node can refuse it. Over TLS the client could refuse the node, if each cluster had its own authority and not each token. That was not tried: it would void every `ca.pem` that is in use, and do nothing for plain HTTP or an operator's certificate.
 
 **Tests.** `TestInitWaitsToBeCalledEvenIfAllItsAddressesAreBlank`, `TestAClientKeepsToItsClusterWhenAnAddressBecomesAnothers`, `python/tests/test_clusters.py`.
 
@@ -16,6 +17,7 @@ The Go and Python clients take the ID from the config's `cluster_id`, which `var
 
 **The first admin key.** It was the same in every cluster of one token, so with it an S3 client, or a config without `cluster_id`, was still told by the second cluster that its files were missing.
 The access key that `varve config`, `varve dev` and `key list` give for it now follows from the cluster's ID (`trust.FirstKeyOf`), and any other cluster denies it. The map's record is unchanged.
-The common name still works, with a secret that only a holder of the token can derive and that no command gives out any more; tests and the lab use it. A config written before this has it, and should be written anew.
+A config from before that has the common name, `VARVEFIRSTADMINKEY00`, and was still misled. That name's secret is now derived otherwise, so every cluster denies such a config, its own too, and `varve config` writes a new one.
+No command gives out the new secret. Tests and the lab derive it from the token, and for them it still opens every cluster of that token.
 The cost: without `--cluster-id`, `varve config` must reach a node, and refuses endpoints of two clusters.
 Tests: `TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn`, `TestTheFirstKeyThatIsWrittenForOneClusterIsDeniedByAnotherWithTheSameToken`.

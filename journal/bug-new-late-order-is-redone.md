@@ -9,4 +9,7 @@ The first then arrives, and the namespace is public again.
 
 **Test.** `TestALateCopyOfAnOrderDoesNotRedoWhatWasUndone`.
 
-**Cost.** One more round trip for each. The field is new on the wire, so an older gateway refuses these three calls from a newer client. A caller that leaves it out has no such guard.
+**Cost.** One more round trip for each. The field is new on the wire, so an older gateway refuses these three calls from a newer client.
+
+**A caller that left it out** had no such guard, and nothing tells its late copy from a new order. So leaving it out now counts as 0, and the refusal says what to give (`TestAnOrderThatNamesNoEpochChangesNothing`).
+Scripts that make these three calls by hand need a second request, or an epoch so high that it always passes, at their own risk.

@@ -1,7 +1,10 @@
 package node_test
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,4 +89,19 @@ func TestARemovalDoesNotWaitForAReplicaThatHasBeenReplaced(t *testing.T) {
 	})
 	l.removeSnapshot("draft")
 	knownbug.Expect(t, "21", l.answer(ctx, "draft") == "old", "a removed snapshot reads at a replica that has been cut off for so long that it was replaced")
+}
+
+// The log's record of a request does not say what kind it was. Clients ask again instead, but older ones took this for success.
+func TestSettleTellsOnlyThatARemovalWasApplied(t *testing.T) {
+	l := newLaggardReplacedAfter(t, "draft", time.Hour)
+	ns, err := l.far.GetNamespace(t.Context(), "tiles")
+	must(t, err)
+	l.cut(l.follower, l.rest)
+	request := fmt.Sprintf(`{"namespace": "tiles", "request_id": {"namespace_id": "%d", "nonce": "AAAAAAAAAAAAAAAAAAAAAA=="}`, ns.ID)
+	post := func(method, body string) answer {
+		return locked{site: l.site}.send(client.Key{}, l.fellows[0], "POST /v1/"+method, strings.NewReader(body))
+	}
+	l.await("the removal is applied", func() bool { return strings.Contains(post("DeleteSnapshot", request+`, "name": "draft"}`).body, "cannot be told") })
+	l.await("it is settled", func() bool { return post("Settle", request+"}").status == http.StatusOK })
+	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removal that Settle has called applied is not gone at a replica that is cut off")
 }

@@ -175,3 +175,18 @@ def test_a_stream_that_has_failed_does_not_seem_to_have_ended(client, behind, pr
         with pytest.raises(varve.Damaged):
             file.read()
         assert file.read() == b"data"
+
+
+def test_a_removal_that_a_replica_has_not_heard_of_is_not_settled_as_a_success(client, behind, proxy, ns):
+    client.create_snapshot(ns, "paper")
+    proxy.next["DeleteSnapshot"].extend([refuse("unknown", after_applying=True)] * 100)
+    with pytest.raises(varve.Unknown):
+        hasty(behind).delete_snapshot(ns, "paper")
+
+
+@EACH_FAULT
+def test_a_removal_in_doubt_succeeds_once_a_gateway_says_so(client, behind, proxy, ns, fault):
+    client.create_snapshot(ns, "paper")
+    proxy.next["DeleteSnapshot"].append(fault)
+    behind.delete_snapshot(ns, "paper")
+    assert not list(client.snapshots(ns))

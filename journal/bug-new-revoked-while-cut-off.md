@@ -1,0 +1,13 @@
+# Bug. A gateway that is cut off takes a revoked key
+
+**How it showed.** A gateway is cut off from all other nodes. `key rm` says "revoked the key", and that gateway goes on taking it.
+
+**Why it stays.** To that gateway the root is down, and a key that it knows must then work (P60). It hears the same in both cases, so one of the two must give. P61 promises the revocation only to gateways that can reach the root.
+Nor can the revocation wait to take effect: it is most needed when something is wrong.
+
+**What was done.** The answer now tells the truth. The gateway that revokes sends its map to every other, and `unheard_by` names those that have not taken it within 2 s. `key rm` prints them, so that they can be stopped.
+All the others refuse the key from the moment of the answer, where they had 10 s. A change of rights gives no such list.
+
+**Test.** `TestARevocationNamesTheGatewaysThatHaveNotHeardOfIt`, which marks the rest as an expected failure.
+
+**Cost.** A revocation calls every gateway, and takes 2 s while one is down. Its reply has one new field.
