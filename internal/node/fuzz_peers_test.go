@@ -137,10 +137,11 @@ func (s *stranger) requests() []peerRequest {
 		{path: membership.JoinPath, reach: governs, message: &membershippb.Application{ClusterId: s.m.ClusterID(), Formats: node.Formats(), Join: &clusterpb.Join{Node: newcomer}}},
 		{kind: transport.KindMeta + 2, message: &metapb.Request{Group: group}},
 		{kind: transport.KindMeta + 3, message: &metapb.Request{}},
+		{kind: transport.KindMeta + 4, reach: governs, message: &metapb.Request{Group: group, Body: fuzztest.Encode(&metapb.Withdrawal{Replica: replica, Snapshot: "gone"})}},
 	}...)
 }
 
-const peerRequests = 31
+const peerRequests = 32
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}
