@@ -91,7 +91,7 @@ func TestARevocationNamesTheGatewaysThatHaveNotHeardOfIt(t *testing.T) {
 }
 
 // visitConsole makes one request with a session's cookie, if there is one.
-func (l locked) visitConsole(p *process, session *http.Cookie, line string, form url.Values) *http.Response {
+func (l locked) visitConsole(p *process, session *http.Cookie, line string, form url.Values) (status int, cookies []*http.Cookie) {
 	method, page, _ := strings.Cut(line, " ")
 	r, _ := http.NewRequestWithContext(l.t.Context(), method, "http://"+p.Advertise+"/_console/"+page, strings.NewReader(form.Encode())) // The line is sound.
 	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
@@ -101,7 +101,7 @@ func (l locked) visitConsole(p *process, session *http.Cookie, line string, form
 	response, err := l.transport().RoundTrip(r)
 	must(l.t, err)
 	_ = response.Body.Close() // The headers say enough.
-	return response
+	return response.StatusCode, response.Cookies()
 }
 
 func TestACopyOfAConsolesCookieEndsWithSigningOut(t *testing.T) {
@@ -109,18 +109,19 @@ func TestACopyOfAConsolesCookieEndsWithSigningOut(t *testing.T) {
 	key := l.newKey("lab", client.KeyOptions{Rights: map[string]client.Right{"tiles": client.ReadRight}})
 	status := func(p *process, session *http.Cookie) (code int) {
 		l.await("an answer", func() bool {
-			code = l.visitConsole(p, session, "GET ns/tiles/files", nil).StatusCode
+			code, _ = l.visitConsole(p, session, "GET ns/tiles/files", nil)
 			return code/100 != 5
 		})
 		return code
 	}
 	for _, p := range l.nodes { // Each signs in at once after the last has signed out.
-		cookies := l.visitConsole(p, nil, "POST sign-in", url.Values{"access_key": {key.AccessKey}, "secret_key": {key.SecretKey}}).Cookies()
+		_, cookies := l.visitConsole(p, nil, "POST sign-in", url.Values{"access_key": {key.AccessKey}, "secret_key": {key.SecretKey}})
 		if len(cookies) != 1 || status(p, cookies[0]) != http.StatusOK {
 			t.Fatalf("signing in at %s gives %v, which does not work", p.Name, cookies)
 		}
 		l.await("signing out", func() bool {
-			return l.visitConsole(p, cookies[0], "POST sign-out", nil).StatusCode == http.StatusSeeOther
+			code, _ := l.visitConsole(p, cookies[0], "POST sign-out", nil)
+			return code == http.StatusSeeOther
 		})
 		for _, other := range l.nodes {
 			l.await("the copy is refused at "+other.Name, func() bool { return status(other, cookies[0]) == http.StatusForbidden })

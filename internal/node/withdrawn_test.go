@@ -101,7 +101,9 @@ func TestSettleTellsOnlyThatARemovalWasApplied(t *testing.T) {
 	post := func(method, body string) answer {
 		return locked{site: l.site}.send(client.Key{}, l.fellows[0], "POST /v1/"+method, strings.NewReader(body))
 	}
-	l.await("the removal is applied", func() bool { return strings.Contains(post("DeleteSnapshot", request+`, "name": "draft"}`).body, "cannot be told") })
+	l.await("the removal is applied", func() bool {
+		return strings.Contains(post("DeleteSnapshot", request+`, "name": "draft"}`).body, "cannot be told")
+	})
 	l.await("it is settled", func() bool { return post("Settle", request+"}").status == http.StatusOK })
 	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removal that Settle has called applied is not gone at a replica that is cut off")
 }
