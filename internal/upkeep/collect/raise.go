@@ -2,25 +2,33 @@ package collect
 
 import (
 	"context"
+	"math"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-const raisingBytes = 32 << 20
+const (
+	raisingBytes = 32 << 20
+	zonesRest    = 3 * time.Second
+)
 
 // raising is how far a leader has got in a pass over the packs of a namespace whose protection was raised. A new leader
 // starts again, and soon steps over those that are done.
 type raising struct {
 	next *pb.PackOffset // nil between passes
-	// index is the namespace's RaisedIndex at the start of the pass.
-	index uint64
+	// These are the namespace's RaisedIndex and TroubleIndex at the start of the pass.
+	index, troubleIndex uint64
 	// unread counts the blocks that the pass had to leave as they were.
 	unread int
+	// incomplete says that it may have left some for want of zones. Once at its end, it asks only whether that is still so.
+	incomplete bool
 }
 
 func planRaising(p namespace.Progress, _ *state) *pb.Survey {
@@ -41,8 +49,9 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 		return outcome{}, err
 	}
 	if pass.next == nil {
-		*pass = raising{index: answer.Weak.GetRaisedIndex()}
+		*pass = raising{index: answer.Weak.GetRaisedIndex(), troubleIndex: answer.Weak.GetTroubleIndex()}
 	}
+	pass.incomplete = pass.incomplete || answer.Weak.GetAwaitsZones()
 	unread, err := r.moveWeak(ctx, ns, answer)
 	if err != nil {
 		return outcome{}, err
@@ -52,6 +61,17 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 	}
 	if pass.unread > 0 {
 		return outcome{}, errs.New(errs.Unavailable, "%d blocks of namespace %s cannot be read", pass.unread, ns.Name)
+	}
+	if pass.incomplete {
+		if !answer.Weak.GetAwaitsZones() || answer.Weak.GetRaisedIndex() != pass.index {
+			return outcome{more: true}, nil
+		}
+		pass.next = &pb.PackOffset{Pack: &blockpb.PackId{Lease: math.MaxUint64}}
+		return outcome{rest: zonesRest}, nil
+	}
+	// Stores have come or gone. While they were written off, compaction may have moved weak blocks to where the pass had been.
+	if answer.Weak.GetTroubleIndex() != pass.troubleIndex {
+		return outcome{}, nil
 	}
 	// Doubt does no harm: at worst there is another pass.
 	_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: pass.index}}}, new(meta.Doubt))
@@ -69,7 +89,9 @@ func (r *rewriter) moveWeak(ctx context.Context, ns *clusterpb.Namespace, answer
 	}
 	err = r.mover.carry(ctx, ns, loads)
 	for _, l := range loads {
-		unread += len(l.unread)
+		if unread += len(l.unread); l.heldBack && err == nil {
+			err = errs.New(errs.Unavailable, "the stores have changed since the survey, and stronger packs would not survive a zone")
+		}
 	}
 	return unread, err
 }
