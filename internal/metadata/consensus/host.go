@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
@@ -81,8 +82,7 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
-func open(config Config, blank bool) (*Host, error) {
-	config.MustExist = config.MustExist && !blank
+func newHost(config Config, blank bool) *Host {
 	h := &Host{
 		config:    config,
 		replicas:  map[uint64]*replica{},
@@ -96,7 +96,14 @@ func open(config Config, blank bool) (*Host, error) {
 	h.appliers.ready.L = &h.appliers.mu
 	h.loop = newLoop(h)
 	h.integrity.init(blank)
+	h.starts.latest, h.starts.changed = map[transport.Peer]uint64{}, make(chan struct{}, 1)
 	h.ctx, h.cancel = context.WithCancelCause(context.Background())
+	return h
+}
+
+func open(config Config, blank bool) (*Host, error) {
+	config.MustExist = config.MustExist && !blank
+	h := newHost(config, blank)
 	if err := h.openDisk(); err != nil {
 		// The cause comes first: a compaction that has met damage fails all that follows.
 		err = cmp.Or(h.Soundness().Failure, err)

@@ -1,17 +1,12 @@
 package consensus
 
 import (
-	"encoding/binary"
-	"errors"
-	"io"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -28,13 +23,10 @@ import (
 // needs to know nothing, and a node goes on after a copy of it has run for a while.
 
 const (
-	// The starts are kept in a file beside Dir, as Starts | CRC 4.
-	startsSuffix = ".starts"
 	// firstStart is that of a host that has never recovered. A build that numbers no starts sends 0.
 	firstStart = 1
 	// maxStarts is far more than the incarnations that a node shares groups with.
-	maxStarts      = 1 << 16
-	maxStartsBytes = 32 * maxStarts
+	maxStarts = 1 << 16
 )
 
 type starts struct {
@@ -42,12 +34,15 @@ type starts struct {
 
 	mu      sync.Mutex
 	latest  map[transport.Peer]uint64
-	tried   map[transport.Peer]uint64 // what the last save that has ended was given
-	held    []func()                  // for the loop, after the next
+	saved   map[transport.Peer]uint64
+	held    []func(saved bool) // called when the next save has ended
 	unsaved atomic.Bool
 	changed chan struct{}
 
 	saving   sync.Mutex
+	saves    uint64 // the number of the newest record
+	reserved bool   // both files are known to outlast a loss of power
+	failing  bool
 	handedOn atomic.Bool // they are saved for the last time
 }
 
@@ -99,7 +94,7 @@ func (l *loop) admits(from transport.Peer, batch *consensuspb.Batch) bool {
 }
 
 // holds keeps a batch back while it tells of a start that is not saved yet, or a crash would make this host forget a
-// recovery that it has helped to end. A save that fails lets it go too: a cluster on full disks must be able to restart.
+// recovery that it has helped to end. If the save fails the batch is lost, as on the network.
 func (l *loop) holds(from transport.Peer, batch *consensuspb.Batch) bool {
 	h, s := l.host, &l.host.starts
 	for _, m := range batch.Messages {
@@ -107,17 +102,21 @@ func (l *loop) holds(from transport.Peer, batch *consensuspb.Batch) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	news := s.latest[from] != s.tried[from]
+	news := s.latest[from] != s.saved[from]
 	for _, m := range batch.Messages {
 		for _, start := range m.Starts {
-			news = news || s.latest[peerOf(start)] != s.tried[peerOf(start)]
+			news = news || s.latest[peerOf(start)] != s.saved[peerOf(start)]
 		}
 	}
 	if !news {
 		return false
 	}
 	if bytes := int64(batch.SizeVT()); h.received.add(bytes, maxReceivedBatches/2, maxReceivedBytes/2) {
-		s.held = append(s.held, func() { h.received.remove(bytes); l.hear(from, batch) })
+		s.held = append(s.held, func(saved bool) {
+			if !saved || !h.inbox.post(func() { h.received.remove(bytes); l.hear(from, batch) }) {
+				h.received.remove(bytes)
+			}
+		})
 	} else {
 		h.received.remove(bytes)
 	}
@@ -189,83 +188,4 @@ func (r *replica) recoverIfOvertaken() {
 	r.start, r.served = r.host.starts.own.Load(), false
 	r.wake()
 	r.beginRecovery()
-}
-
-// loadStarts does without a file that cannot be read. The peers tell a host what it has forgotten.
-func (h *Host) loadStarts() {
-	c, s, saved := h.config, &h.starts, &consensuspb.Starts{}
-	s.latest, s.changed = map[transport.Peer]uint64{}, make(chan struct{}, 1)
-	if err := readStarts(c.FS, c.Dir+startsSuffix, saved); ignoreMissing(err) != nil {
-		c.Log.Warn("the record of the nodes' starts cannot be read", "path", c.Dir+startsSuffix, "error", err)
-		saved.Reset()
-	}
-	h.learnStarts(saved.Peers)
-	s.tried = maps.Clone(s.latest)
-	s.unsaved.Store(false)
-	if s.own.Store(max(saved.Own, firstStart)); c.Recovering {
-		s.own.Store(startAfter(saved.Own))
-		s.change()
-	}
-}
-
-func readStarts(files vfs.FS, path string, into *consensuspb.Starts) error {
-	f, err := files.Open(path)
-	if err != nil {
-		return err
-	}
-	b, err := io.ReadAll(io.LimitReader(f, maxStartsBytes))
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	end := len(b) - 4
-	if end < 1 || binary.LittleEndian.Uint32(b[end:]) != checksum(b[:end]) {
-		return errors.New("it fails its checksum")
-	}
-	return into.UnmarshalVT(b[:end])
-}
-
-// saveStarts writes the starts if they have changed, and has the loop hear the batches that were held for that.
-func (h *Host) saveStarts() {
-	c, s := h.config, &h.starts
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	if !s.unsaved.Swap(false) {
-		return
-	}
-	saved := &consensuspb.Starts{Own: s.own.Load()}
-	s.mu.Lock()
-	latest := maps.Clone(s.latest)
-	s.mu.Unlock()
-	for peer, start := range latest {
-		saved.Peers = append(saved.Peers, &consensuspb.Start{Node: peer.Node, Incarnation: peer.Incarnation, Number: start})
-	}
-	if err := writeStarts(c.FS, c.Dir+startsSuffix, saved); err != nil {
-		c.Log.Debug("cannot save the nodes' starts", "error", err)
-		s.unsaved.Store(true)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, hear := range s.held {
-		h.inbox.post(hear)
-	}
-	s.tried, s.held = latest, nil
-}
-
-func writeStarts(files vfs.FS, path string, saved *consensuspb.Starts) error {
-	b, err := saved.MarshalVT()
-	if err != nil {
-		return err
-	}
-	f, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(binary.LittleEndian.AppendUint32(b, checksum(b)))
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := files.Rename(path+".new", path); err != nil {
-		return err
-	}
-	return syncDir(files, files.PathDir(path))
 }

@@ -3,7 +3,6 @@ package consensus
 import (
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -161,26 +160,6 @@ func TestRecoveryEndsOnlyOnceThoseWhoHelpHaveSavedItsNumber(t *testing.T) {
 			}
 		})
 	}
-}
-
-// To refuse would keep a cluster whose disks are full from ever restarting, and so from making room.
-func TestVoterOnAFullDiskHelpsARecoveryThatItCannotRemember(t *testing.T) {
-	s := newStage(t, 3, Config{}, 1, 2, 3)
-	s.stop(3)
-	s.nodes[1].fs.SetHook(func(_ disktest.Op, path string) error {
-		if strings.Contains(path, startsSuffix) {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-	s.restart(3, true)
-	s.eventually("it is settled", s.host(3).Settled)
-	s.stop(3)
-	s.stop(2)
-	s.stop(1)
-	s.nodes[1].fs.SetHook(func(disktest.Op, string) error { return nil })
-	s.start(1)
-	knownbug.Expect(t, "09", s.host(1).starts.of(id(3).Peer()) == 0, "a voter that restarts before its full disk has room forgets which start was the latest")
 }
 
 // It answers for its stopped replicas, and goes on later without a recovery in which it would be told of the start.
