@@ -11,13 +11,16 @@ To the group an overtaken process is then just what recovery assumes: one that h
 - Whoever helps to end a recovery has heard the new number, in a probe or with the entry that vouches. Newcomers hear it with their snapshot and their promotion, and replicas in recovery with each answer.
 - A host whose batches are dropped is told so. It takes a higher number, and all its replicas begin recovery. So an old image needs no right number of its own,
   and a node goes on after a copy has run for a moment.
-- The numbers are saved in `meta.starts` as soon as they change. A batch that brings a new one is held until then, or voters that crashed would forget a recovery that they had helped
+- The numbers are saved beside `meta` as soon as they change. A batch that brings a new one is held until then, or voters that crashed would forget a recovery that they had helped
   (`TestRecoveryEndsOnlyOnceThoseWhoHelpHaveSavedItsNumber`). A host whose disk hangs still answers, and saves the numbers before it resumes (`TestHostThatHungRemembersTheStartThatItAnswered`).
-- A save that fails lets the batch go, or a cluster whose disks are full could never restart to make room. To be fooled, all the voters that knew of the copy must have such disks, restart, and then be reached by
-  the original alone. `TestVoterOnAFullDiskHelpsARecoveryThatItCannotRemember` shows the forgetting as an expected failure.
+- At first a save that failed let the batch go, so that a cluster on full disks could restart, and such voters forgot the copy at their next start. Now the numbers are overwritten in place, in turn in
+  `meta.starts-0` and `meta.starts-1`, which have 64 KiB each in advance (`TestVoterOnAFullDiskRemembersTheRecoveriesThatItHelps`). If even that fails the batch is dropped
+  (`TestVoterThatCannotSaveAStartHelpsItOnlyOnceItCan`), and an I/O error stops the host as one in its log does. The old `meta.starts` is still read.
 
 A group with one voter has nobody to drop anything, so two copies of that voter are two groups until a watcher finds one of them behind.
-Only a second voter could change that. `TestTwoCopiesOfALoneVoterAreTwoGroups` shows it as an expected failure.
+Whatever fenced the original would have to be asked before each answer, since a lease goes by a clock that a paused machine does not see run (rule 7). In a cluster of one there is nobody to ask.
+In a cluster of two, the other node's silence looks the same whether it is dead or talking to the copy, and the group must go on while it is dead (P36). Only a third node changes that, and then the group has three voters.
+`TestTwoCopiesOfALoneVoterAreTwoGroups` shows it as an expected failure.
 
 **Tests.** `TestProcessThatWasPausedDoesNotVoteBesideACopyOfItsDisk` (three ways) and `TestNewcomerDoesNotVoteWithAProcessThatACopyHasOvertaken` each elect a leader that lacks commits without the fix.
 `TestProcessGoesOnOnceTheCopyThatOvertookItHasStopped` guards the way back.
@@ -26,3 +29,6 @@ Only a second voter could change that. `TestTwoCopiesOfALoneVoterAreTwoGroups` s
 A build without numbers is still heard, and is not fenced.
 
 **What the awaited save costs.** A voter whose syncs hang answers no peer that has restarted, until they return or its disk counts as hung, after a minute. In a group of three, that peer's recovery waits as long.
+
+**What the kept room costs.** Two new files, 128 KiB, and three syncs at a start; a save takes one sync where it took two. On a file system that copies on write, or one that was full before the files were made,
+a voter hears no restarted peer until it has room. An earlier build does not read the new files, and is told the numbers by its peers.

@@ -10,9 +10,11 @@
 - A start reads round up to 64 bad pages of a segment, and owns up to a loss. With more it fails as before: segments that seemed empty would be removed once the disk worked again.
 - A rewrite gets past a header that it cannot read.
 - The tables' scrub takes a file that twice gives EIO for damaged, and the Raft log's retires the segment.
+- A start that twice meets EIO, and finds a file of the Raft log or the tables that does not read, goes on with a host that has failed (`consensus/unreadable.go`). The node serves its shards and clients,
+  `status` says `META_DISK_FAILED`, and no group waits for it. The error may pass, and the files may be a last copy, so they stay as they are and the file is read again every few seconds. If it reads, the replicas open.
+  After three failures the node asks the root's leave to set them aside, as for damage that it meets while it runs. If that is refused it reports its replicas lost, so that the groups which can replace them do, and goes on reading.
 
-A start that meets EIO in the Raft log or the tables still fails, and the node's groups replace it. Setting them aside there asks no one's leave, and the error may pass. This part is open: `TestAHostStartsOverABadSector` is expected to fail.
+**Tests.** `bad_sector_test.go` in `store`, `tables` and `raftlog`; `TestAStoreThatCannotReadItsIndexRebuildsIt`, `TestAHostStartsOverABadSector`,
+`TestANodeWithABadSectorInItsLogStartsAndIsRebuilt`, `TestALogThatCannotBeReadStaysWhileAGroupNeedsItAndServesWhenTheErrorPasses`.
 
-**Tests.** `bad_sector_test.go` in `store`, `tables` and `raftlog`; `TestAStoreThatCannotReadItsIndexRebuildsIt`.
-
-**Cost.** None on a sound disk.
+**Cost.** None on a sound disk. A start that has failed twice may read all of the log and the tables to find the file.

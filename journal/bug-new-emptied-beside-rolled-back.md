@@ -10,6 +10,13 @@ as on a volume of A's that was merely not mounted, or with C's successor.
 
 To have watchers outside the group keep each commit's index would tell the two apart. That is a group of more than three voters, and a cluster of three nodes has no such watcher.
 
+**Nodes that know better, and are silent.** In a larger cluster a watcher may know that the image is old, or that C was replaced, and not be reached within 3 s. To wait for it would save the commits.
+But its silence is that of a dead node which holds no replica of the group, and for that no group may wait while a majority of its voters run on their own disks (P39). A root that waits could not even mark it down.
+
+**One gap was not of this kind, and is closed.** A replica did without a lost voter as soon as its watchers had found nothing against its counter, though their answers showed that they had a newer map.
+The counter lags, so an image from just before a move could go on with the removed voter while the map that names the successor was on its way. It now waits for that map too, within the same 3 s
+(`Witness.Checked`; `TestADiskWhoseMapIsOlderThanAWatchersWaitsForThatBeforeItDoesWithoutAVoter`).
+
 **The wait is its mirror.** A group waits when one voter is away and another restarts, because that restart cannot be told from a rollback whose commits only the absent voter has.
 There the commits still exist, so the answer wins (`TestForgottenEntriesSurviveWhileTheirOnlyHolderIsCutOff` loses them without the wait).
 

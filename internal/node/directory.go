@@ -16,7 +16,7 @@ import (
 )
 
 // Beside these, a node's directory holds its formats, the identity and the map, which belong to membership, the witness's ledger,
-// and two small files that consensus keeps beside its folder.
+// and the small files that consensus keeps beside its folder.
 const (
 	lockFile    = "lock"
 	spoolFile   = "spool"

@@ -107,9 +107,12 @@ func TestAWipedFirstNodeFoundsNothingAndComesBackAsANewIncarnation(t *testing.T)
 	old := nodes[0]
 	must(t, old.stop())
 	s.awaitSettled(nodes[1:])
+	// It is called, and cannot call back to join.
+	s.partition(func(from, _ string) bool { return from == "n1:1" })
 	alone := s.start(blank("n1", "a"))
 	s.expectInit(alone, errs.Conflict)
 	must(t, alone.stop())
+	s.heal()
 
 	nodes[0] = s.start(blank("n1", "a", "n1:1", "n2:1"))
 	s.expectInit(nodes[0], errs.Conflict)

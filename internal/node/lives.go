@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
@@ -16,6 +19,9 @@ import (
 
 // maxRenewals keeps a fault that every new incarnation meets again from using up the node's incarnations.
 const maxRenewals = 8
+
+// reopenPause lies between the tries to begin a life on a disk that gives errors.
+const reopenPause = 2 * time.Second
 
 // Run runs a node until ctx ends, and then returns nil once all has been closed. A node whose disk turns out rolled back
 // begins a new life, as the next incarnation, without letting go of its directory or its address.
@@ -46,14 +52,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	port := sharePort(config.Listener)
 	defer port.close()
 	var rolledBack *membership.RolledBack
-	for renewals, resumed := 0, false; ; renewals++ {
+	for renewals, resumed, served := 0, false, false; ; renewals++ {
 		n := &node{Config: config, syncs: &rollback.Syncs{FS: config.FS}, rolledBack: rolledBack, resumed: resumed}
 		n.storeFS, n.metaFS = watchFS(n.syncs), watchFS(n.syncs)
 		n.Listener = port.turn(ctx)
 		err := n.run(ctx)
-		resumed = n.resumable
+		resumed, served = n.resumable, served || n.served
 		found, renew := errors.AsType[membership.RolledBack](err)
-		if (errors.Is(err, meta.ErrSetAside) || errors.Is(err, errDiskBack)) && !renew {
+		if (errors.Is(err, meta.ErrSetAside) || errors.Is(err, meta.ErrReadable) || errors.Is(err, errDiskBack)) && !renew {
 			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen.
 			if rolledBack, renewals = nil, renewals-1; ctx.Err() != nil {
 				return nil
@@ -62,6 +68,14 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		if errors.Is(err, store.ErrReopen) && !renew && renewals < maxRenewals {
 			if rolledBack = nil; ctx.Err() != nil {
+				return nil
+			}
+			continue
+		}
+		// Nobody asked for this start, so nobody is there to read a refusal. The next try is as a new process's would be.
+		if served && !n.served && !n.stopping && !renew && byFailingDisk(err) {
+			config.Log.Error("the node cannot open its disk anew, and goes on trying", "error", err)
+			if rolledBack, resumed, renewals = nil, false, renewals-1; !port.refuseFor(ctx, reopenPause) {
 				return nil
 			}
 			continue
@@ -80,6 +94,11 @@ func Run(ctx context.Context, config Config) (err error) {
 
 // cannotStart tells a node that refused to begin a life from one that gave up while it served.
 func cannotStart(err error) error { return fmt.Errorf("cannot start: %w", err) }
+
+// byFailingDisk goes by the words, which outlast the errors that only quote their cause.
+func byFailingDisk(err error) bool {
+	return err != nil && strings.Contains(err.Error(), syscall.EIO.Error())
+}
 
 // run is one life.
 func (n *node) run(ctx context.Context) (err error) {
@@ -141,6 +160,22 @@ func sharePort(listener net.Listener) *port {
 		}
 	}()
 	return p
+}
+
+// refuseFor turns callers away between two lives, so that they try another node. It reports false if ctx ends.
+func (p *port) refuseFor(ctx context.Context, pause time.Duration) bool {
+	for over := time.After(pause); ; {
+		select {
+		case a := <-p.arrivals:
+			if a.err == nil {
+				_ = a.conn.Close()
+			}
+		case <-over:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // turn returns a life's listener. Once ctx has ended no life will follow, so to close it is to close the port.

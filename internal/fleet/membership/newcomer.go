@@ -187,7 +187,7 @@ func (n *Newcomer) tryJoin(ctx context.Context) error {
 	return nil
 }
 
-// findMembers greets the addresses to join. They may all have lost their disks too, so if none is a member
+// findMembers greets the addresses to join. There may be none, or all may have lost their disks too, so if none is a member
 // it turns to one that has called, provided that its cluster knows this node's name.
 func (n *Newcomer) findMembers(ctx context.Context, greeting *membershippb.Greeting) ([]string, []*membershippb.Standing) {
 	standings := n.greeter.GreetAll(ctx, n.config.Join, greeting)
@@ -195,7 +195,7 @@ func (n *Newcomer) findMembers(ctx context.Context, greeting *membershippb.Greet
 	caller := n.caller
 	n.mu.Unlock()
 	isMember := func(s *membershippb.Standing) bool { return s.GetClusterId() != "" }
-	if caller == "" || len(standings) == 0 || slices.ContainsFunc(standings, isMember) {
+	if caller == "" || slices.ContainsFunc(standings, isMember) {
 		return n.config.Join, standings
 	}
 	if called := n.greeter.GreetAll(ctx, []string{caller}, greeting); called[0].GetNameEpoch() != 0 {

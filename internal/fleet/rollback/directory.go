@@ -41,11 +41,17 @@ func (w *Witness) LostDisk(group uint64, id consensus.ReplicaID) bool {
 }
 
 // Checked is that of consensus.Directory. An old disk beside a lost one is more than a group of three can bear, so
-// the watchers get the chance to turn that into a wait.
+// the watchers get the chance to turn that into a wait. The counter lags, so their maps get it too: a newer one may name
+// a voter that this disk has never heard of.
 func (w *Witness) Checked() bool {
+	epoch := w.Maps.Map().Epoch()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.ledger.Behind == "" && (w.cleared || time.Since(w.started) > stragglerTime)
+	current := w.cleared
+	for _, known := range w.watchers {
+		current = current && known.epoch <= epoch
+	}
+	return w.ledger.Behind == "" && (current || time.Since(w.started) > stragglerTime)
 }
 
 // Current is that of consensus.Directory. The counter lags, so the watchers' maps count too. A node that no watcher has

@@ -56,3 +56,20 @@ func TestARestartThatHasNotReachedTheRootDoubtsEveryReplicaThatItMakes(t *testin
 		t.Fatal("only the disk that has a past should doubt")
 	}
 }
+
+// The image lacks a change of members that came too soon after it for the counter to show.
+func TestADiskWhoseMapIsOlderThanAWatchersWaitsForThatBeforeItDoesWithoutAVoter(t *testing.T) {
+	r := newRig(t, 4)
+	image, theirs, own := r.crash(subject), r.maps, cluster.NewCache()
+	own.Merge(theirs.Map().Since(0))
+	r.change(2, func(node *clusterpb.Node) { node.Cores++ })
+	r.maps = own
+	l := r.start(subject, image)
+	r.await("its watchers have found nothing", func() bool { return l.Count() > 0 })
+	if l.Checked() && time.Since(l.started) < stragglerTime {
+		t.Fatal("it would go by its old map")
+	}
+	if own.Merge(theirs.Map().Since(0)); !l.Checked() {
+		t.Fatal("it still waits")
+	}
+}

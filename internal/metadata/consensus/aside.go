@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -27,8 +28,20 @@ const (
 
 // Open brings back every replica on the disk. It fails if the log or the tables have gone missing, as on a volume that
 // is not mounted. If they are damaged it fails too, or with Config.Heal sets them aside and returns a blank host.
+// With Config.Heal, a file that cannot be read gives a host that has failed, and is Soundness.Unreadable.
 func Open(config Config) (*Host, error) {
 	config = config.withDefaults()
+	h, err := openOrSetAside(config)
+	if !config.Heal || !config.MustExist || !errors.Is(err, syscall.EIO) {
+		return h, err
+	}
+	if h, err = openOrSetAside(config); errors.Is(err, syscall.EIO) {
+		return openUnreadable(config, err)
+	}
+	return h, err
+}
+
+func openOrSetAside(config Config) (*Host, error) {
 	blank, err := moveAside(config)
 	if err != nil {
 		return nil, err
@@ -41,7 +54,7 @@ func Open(config Config) (*Host, error) {
 	if markErr := markBlank(config); markErr != nil {
 		return nil, errors.Join(err, markErr)
 	}
-	return Open(config)
+	return openOrSetAside(config)
 }
 
 // SetAside gives up every replica here. They stop now, and the next Open returns a blank host.

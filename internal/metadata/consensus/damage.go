@@ -34,6 +34,8 @@ type integrity struct {
 	reports                chan tables.Damage
 	damage, failure        atomic.Pointer[error]
 	blank                  atomic.Bool
+	unreadable             string      // the file that kept the host from opening
+	despaired              atomic.Bool // of reading it
 	mismatches, agreements atomic.Uint64
 	scrubs, damagedFiles   atomic.Uint64
 }
@@ -44,6 +46,8 @@ type Soundness struct {
 	Damage error
 	// Failure has stopped every replica.
 	Failure error
+	// Unreadable says that the Failure is a read at the start. It may pass, so SetAside needs the root's leave.
+	Unreadable bool
 	// Blank says that the log and the tables have been set aside, and that no replica can be made until Forget.
 	Blank bool
 	// Mismatches counts the checkpoints at which a replica here saw another digest than its own, and Agreements
@@ -57,7 +61,7 @@ func (h *Host) Soundness() Soundness {
 	in := &h.integrity
 	s := Soundness{
 		Blank: in.blank.Load(), Mismatches: in.mismatches.Load(), Agreements: in.agreements.Load(),
-		Scrubs: in.scrubs.Load(), DamagedFiles: in.damagedFiles.Load(),
+		Scrubs: in.scrubs.Load(), DamagedFiles: in.damagedFiles.Load(), Unreadable: in.unreadable != "",
 	}
 	// In this order, a failure that is damage is never seen without it.
 	if failure := in.failure.Load(); failure != nil {

@@ -246,12 +246,16 @@ func (r *replica) survey() (s survey) {
 		streaming := f.snapshot.cancel != nil
 		suspect := f.silentTicks > 2*heartbeatTicks && r.host.loop.peer(id.Peer()).suspect
 		if !streaming && (suspect || f.silentTicks > absentTicks) {
-			s.absent, f.absentAt = append(s.absent, id), r.host.loop.ticks
+			s.absent, f.absentAt, f.snapshot.pace = append(s.absent, id), r.host.loop.ticks, pace{}
 			return
 		}
 		s.restless = s.restless || !f.idle
 		r.stretchFor(f, p)
-		if lapped := f.lap.tick(p.Match, r.commit); p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || p.IsLearner && lapped) {
+		lapped := f.lap.tick(p.Match, r.commit)
+		if p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || lapped) {
+			f.snapshot.pace = pace{}
+		}
+		if p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || p.IsLearner && lapped) {
 			s.caughtUp = append(s.caughtUp, id)
 		}
 		if p.State != tracker.StateReplicate || p.Match < r.last {

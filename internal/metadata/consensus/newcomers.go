@@ -21,7 +21,8 @@ func (h *Host) Lost(group uint64, id ReplicaID, made bool) bool {
 		return false
 	}
 	if h.stopped() != nil {
-		return h.Soundness().Damage == nil
+		s := h.Soundness()
+		return s.Damage == nil && (!s.Unreadable || h.integrity.despaired.Load())
 	}
 	life := h.life(group)
 	if !life.TryLock() {

@@ -126,6 +126,7 @@ func (r *replica) propose() {
 		return
 	}
 	r.refuseExcess()
+	r.refuseBeyondPace()
 	due := r.waiting[:r.countDue()]
 	if len(due) == 0 {
 		return
@@ -145,6 +146,7 @@ func (r *replica) propose() {
 		r.proposed[n-1].finish(nil, errs.New(errs.Unknown, "the leader changed while the command was proposed"))
 		r.proposed = r.proposed[:n-1]
 	}
+	r.spendPace(due)
 	r.proposed = append(r.proposed, due...)
 	r.waiting, r.quietTicks = slices.Delete(r.waiting, 0, len(due)), 0
 }

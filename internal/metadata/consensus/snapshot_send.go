@@ -48,6 +48,7 @@ type outgoingSnapshot struct {
 	// delivered says that one has arrived since the follower last kept pace. dear says that it has needed another,
 	// or that this one is larger than the log.
 	delivered, dear bool
+	pace            pace
 }
 
 func (s *outgoingSnapshot) stop() {
@@ -84,6 +85,7 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
 	s.cancel, s.dear = cancel, s.delivered
+	s.pace.snapshotBegins(l.ticks, h.config.MaxLogBytes)
 	s.firstWanted = cmp.Or(s.firstWanted, r.applied.Load())
 	firstWanted := s.firstWanted
 	l.sending++
@@ -128,7 +130,7 @@ func (r *replica) snapshotEnded(s *outgoingSnapshot, to ReplicaID, term, index u
 		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}
-	s.backoffTicks, s.delivered = 0, true
+	s.backoffTicks, s.delivered, s.pace.stretched = 0, true, s.dear
 	r.follower(to).silentTicks = 0
 	// The end of the stream says what the follower's own response would: it durably has all up to index.
 	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(to)), To: new(uint64(r.id)), Term: &term, Index: &index})

@@ -16,12 +16,17 @@ import (
 const (
 	rebuildInterval = 250 * time.Millisecond
 	remindInterval  = time.Minute
+	// A file that could not be read at the start is given up only after it has failed so many more times.
+	leastRereads, rereadInterval = 3, 2 * time.Second
 	// wholeVoters is enough for a group to lose one more, also where it would like more.
 	wholeVoters = 3
 )
 
 // ErrSetAside says that the node's log and tables were damaged, and that the server must be closed and opened again.
 var ErrSetAside = errors.New("the log and the tables were damaged, and have been set aside")
+
+// ErrReadable says the same of a log and tables that could not be read at the start, and now can.
+var ErrReadable = errors.New("the log and the tables can be read again")
 
 // rebuilder takes a host from damage back to health.
 type rebuilder struct {
@@ -31,17 +36,21 @@ type rebuilder struct {
 	former     map[uint64]bool
 	keeps      bool
 	remindedAt time.Time
+	// rereads have failed of a file that kept the host from opening. hadLeave says that the root has been asked with success.
+	rereads  int
+	rereadAt time.Time
+	hadLeave bool
 }
 
 // Rebuild gives up a damaged log and tables, and then returns ErrSetAside. In the server that is opened next, it
 // has the old replicas count as dropped, so that they are replaced, and deletes the files once their groups are whole.
-// Otherwise it returns nil when ctx ends.
+// It returns ErrReadable if a read error has passed. Otherwise it returns nil when ctx ends.
 func (s *Server) Rebuild(ctx context.Context, root *Client) error {
 	keeps, err := s.host.HasAside()
-	b := &rebuilder{Server: s, root: root, keeps: keeps || err != nil}
+	b := &rebuilder{Server: s, root: root, keeps: keeps || err != nil, rereadAt: time.Now()}
 	for {
 		switch err := b.step(ctx); {
-		case errors.Is(err, ErrSetAside):
+		case errors.Is(err, ErrSetAside), errors.Is(err, ErrReadable):
 			return err
 		case err != nil && ctx.Err() == nil && time.Since(b.remindedAt) > remindInterval:
 			b.remindedAt = time.Now()
@@ -57,6 +66,8 @@ func (s *Server) Rebuild(ctx context.Context, root *Client) error {
 
 func (b *rebuilder) step(ctx context.Context) error {
 	switch s := b.host.Soundness(); {
+	case s.Unreadable:
+		return b.reread(ctx, s.Blank)
 	case s.Damage != nil:
 		// Most of a host that still runs is sound, and may be what keeps a group's majority.
 		if s.Failure == nil {
@@ -82,6 +93,33 @@ func (b *rebuilder) step(ctx context.Context) error {
 		return b.onFreshMap(ctx, b.discard)
 	}
 	return nil
+}
+
+// reread gives a read error the time to pass. The files may be a group's last copy, so they stay for as long as one needs them.
+// A blank host has nothing more to give up.
+func (b *rebuilder) reread(ctx context.Context, blank bool) error {
+	if time.Since(b.rereadAt) < rereadInterval {
+		return nil
+	}
+	if b.rereadAt = time.Now(); b.host.Readable() {
+		return ErrReadable
+	}
+	if b.rereads++; b.rereads < leastRereads || blank || b.hadLeave {
+		return nil
+	}
+	// The root may be waiting for this very file.
+	ctx, cancel := context.WithTimeout(ctx, 4*rereadInterval)
+	defer cancel()
+	if err := b.onFreshMap(ctx, func(m *cluster.Map) error { return b.askLeave(ctx, m) }); err != nil {
+		b.host.Despair() // The groups that can do without this node should not wait for those that cannot.
+		return err
+	}
+	b.hadLeave = true
+	if err := b.host.SetAside(); err != nil {
+		b.host.Despair()
+		return err
+	}
+	return ErrSetAside
 }
 
 // onFreshMap does not trust the node's own map, which may be older than the replicas that it had.

@@ -1,0 +1,79 @@
+package node_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+)
+
+// answersSoon asks for much longer than watchers take.
+func (o *outage) answersSoon(via string) bool {
+	c := o.client(o.nodes[via])
+	ctx, cancel := context.WithTimeout(o.t.Context(), 10*time.Second)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		if _, err := c.GetNamespace(ctx, "tiles"); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAnEmptyNodeThatNamesNoOtherToJoinIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	for _, names := range []string{"itself", "nobody"} {
+		t.Run(names, func(t *testing.T) {
+			o := newOutage(t, "abc")
+			disks := o.end(true, o.everyone()...)
+			if disks[0].FS, disks[0].Join = disktest.New(), nil; names == "itself" {
+				disks[0].Join = []string{disks[0].Advertise}
+			}
+			o.run(disks...)
+			o.commit(o.voters[1])
+			o.commit(o.voters[0])
+		})
+	}
+}
+
+// Only the root's word shows the restarted voter that its map is new, and so who its group's voters are.
+func TestANamespaceWaitsForAnEmptyVoterWhileTheRootIsDown(t *testing.T) {
+	o := newOutage(t, "abcab")
+	var all []*process
+	for _, p := range o.nodes {
+		all = append(all, p)
+	}
+	if root, _ := o.byRoot(all); len(root) != 5 {
+		t.Fatalf("the root has %d voters", len(root))
+	}
+	disks := o.end(true, o.everyone()...)
+	disks[0].FS, disks[0].Join = disktest.New(), []string{o.voters[1] + ":1"}
+	away := o.nonVoters()
+	for _, disk := range disks {
+		if !slices.Contains(away, disk.Name) {
+			o.run(disk)
+		}
+	}
+	knownbug.Expect(t, "empty-while-root-down", !o.answersSoon(o.voters[1]), "two sound voters of three wait for the root to admit the third's empty disk")
+	o.run(*diskOf(disks, away[0]), *diskOf(disks, away[1]))
+	o.commit(o.voters[1])
+}
+
+// A second node that was given the same name by mistake would ask the same, while the first is cut off with the newest commits.
+func TestTheRootWaitsForAVoterThatIsBackEmptyAtANewAddress(t *testing.T) {
+	o := newOutage(t, "abc")
+	disks := o.end(true, o.everyone()...)
+	empty := disks[0]
+	empty.FS = disktest.New()
+	moved := empty
+	moved.Advertise, moved.Join = "elsewhere:1", []string{o.voters[1] + ":1"}
+	o.run(moved, disks[1], disks[2])
+	knownbug.Expect(t, "empty-and-moved", !o.answersSoon(o.voters[1]), "two sound voters of three wait for the third, whose empty disk has a new address")
+	o.awaitNamedWait("tiles")
+	o.stopSeen(moved.Name)
+	o.run(empty)
+	o.commit(o.voters[1])
+}

@@ -1,0 +1,114 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/node"
+)
+
+// failingReads fails the reads of the files whose paths it is told to choose.
+type failingReads struct {
+	chosen atomic.Pointer[func(path string) bool]
+	failed atomic.Int64
+}
+
+func (f *failingReads) String() string { return "reads that fail" }
+
+func (f *failingReads) MaybeError(op errorfs.Op) error {
+	if chosen := f.chosen.Load(); chosen != nil && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && (*chosen)(op.Path) {
+		f.failed.Add(1)
+		return syscall.EIO
+	}
+	return nil
+}
+
+func isSetAside(disk node.Config) bool {
+	names, _ := disk.FS.List("/node/meta")
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "damaged-") })
+}
+
+// runWithBadLog starts a node whose log cannot be read until it has been set aside.
+func (o *outage) runWithBadLog(disk node.Config) *failingReads {
+	reads, spoiled := &failingReads{}, disk
+	var gone atomic.Bool
+	reads.chosen.Store(new(func(path string) bool {
+		if isSetAside(disk) {
+			gone.Store(true)
+		}
+		return strings.HasPrefix(path, "/node/meta/log/") && !gone.Load()
+	}))
+	spoiled.FS = errorfs.Wrap(disk.FS, reads)
+	o.run(spoiled)
+	return reads
+}
+
+func (o *outage) awaitProblem(via, code string) {
+	o.t.Helper()
+	c := o.client(o.nodes[via])
+	o.await("status says "+code, func() bool {
+		status, _ := c.Status(o.t.Context())
+		return slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code == code })
+	})
+}
+
+func TestANodeWithABadSectorInItsLogStartsAndIsRebuilt(t *testing.T) {
+	o := newOutage(t, "abc")
+	disk := o.end(false, "n3")[0]
+	reads := o.runWithBadLog(disk)
+	o.commit("n3")
+	o.await("the log is set aside", func() bool { return !(*reads.chosen.Load())("/node/meta/log/") })
+	o.await("the files are deleted, since their groups are whole", func() bool { return !isSetAside(disk) })
+	o.end(false, "n1")
+	o.commit("n3")
+}
+
+func TestALogThatCannotBeReadStaysWhileAGroupNeedsItAndServesWhenTheErrorPasses(t *testing.T) {
+	o := newLoneOutage(t, downAfter)
+	disk := o.end(false, "n1")[0]
+	reads := o.runWithBadLog(disk)
+	o.awaitProblem("n1", "META_DISK_FAILED")
+	o.expectNoAnswer("n1")
+	before := reads.failed.Load()
+	o.await("it is read again", func() bool { return reads.failed.Load() > before })
+	if isSetAside(disk) {
+		t.Fatal("the last copy was set aside")
+	}
+	reads.chosen.Store(nil)
+	o.commit("n1")
+}
+
+func TestANodeThatOpensItsPartsAnewOnADiskThatFailsReadsDoesNotEnd(t *testing.T) {
+	o := newOutage(t, "abc")
+	disk := o.end(false, "n3")[0]
+	reads, spoiled := &failingReads{}, disk
+	var tries atomic.Int64
+	reads.chosen.Store(new(func(path string) bool {
+		if !isSetAside(disk) {
+			return strings.HasPrefix(path, "/node/meta/log/")
+		}
+		if path == "/node/identity" {
+			tries.Add(1)
+		}
+		return true
+	}))
+	spoiled.FS = errorfs.Wrap(disk.FS, reads)
+	o.run(spoiled)
+	o.await("it has tried again and again", func() bool {
+		select {
+		case <-o.nodes["n3"].ended:
+			t.Fatalf("it has ended: %v", o.nodes["n3"].err)
+		default:
+		}
+		return tries.Load() >= 3
+	})
+	reads.chosen.Store(nil)
+	o.commit("n3")
+	o.await("the files are deleted, since their groups are whole", func() bool { return !isSetAside(disk) })
+}
