@@ -69,6 +69,18 @@ func TestANodeWithABadSectorInItsLogStartsAndIsRebuilt(t *testing.T) {
 	o.commit("n3")
 }
 
+// The root can give no leave until it does without that node.
+func TestAClusterThatRestartsNeedsNoOperatorThoughOneLogHasABadSector(t *testing.T) {
+	o := newOutage(t, "abc")
+	disks := o.end(true, o.everyone()...)
+	o.run(disks[1:]...)
+	reads := o.runWithBadLog(disks[0])
+	o.await("it has read again and again", func() bool { return reads.failed.Load() >= 6 })
+	o.commit(o.voters[1])
+	o.await("the log is set aside", func() bool { return !(*reads.chosen.Load())("/node/meta/log/") })
+	o.commit(o.voters[0])
+}
+
 func TestALogThatCannotBeReadStaysWhileAGroupNeedsItAndServesWhenTheErrorPasses(t *testing.T) {
 	o := newLoneOutage(t, downAfter)
 	disk := o.end(false, "n1")[0]

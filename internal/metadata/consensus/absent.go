@@ -54,6 +54,9 @@ func (h *Host) answerAfterFailure(from transport.Peer, batch *consensuspb.Batch)
 	if h.starts.note(from, batch.Start); h.starts.handedOn.Load() {
 		return
 	}
+	if h.mayReadAgain() {
+		return
+	}
 	answers := h.newBatch(nil)
 	for _, m := range batch.Messages {
 		if m.Probe == nil || ReplicaID(m.From).Peer() != from || h.integrity.failure.Load() == nil {

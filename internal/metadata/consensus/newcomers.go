@@ -21,8 +21,7 @@ func (h *Host) Lost(group uint64, id ReplicaID, made bool) bool {
 		return false
 	}
 	if h.stopped() != nil {
-		s := h.Soundness()
-		return s.Damage == nil && (!s.Unreadable || h.integrity.despaired.Load())
+		return h.Soundness().Damage == nil && !h.mayReadAgain()
 	}
 	life := h.life(group)
 	if !life.TryLock() {

@@ -12,7 +12,7 @@ import (
 )
 
 // openUnreadable lets a node serve its other roles though a read error has kept its log or tables from opening. The host is
-// as one whose disk has failed since: it runs no replica, says so to those who would wait for one, and changes none of the files.
+// as one whose disk has failed since: it runs no replica, and changes none of the files.
 // If no read fails, the cause was a write or has passed, and is returned.
 func openUnreadable(config Config, cause error) (*Host, error) {
 	path := findUnreadable(config)
@@ -44,8 +44,14 @@ func openUnreadable(config Config, cause error) (*Host, error) {
 // Readable reports whether the file that made the host Soundness.Unreadable reads again. Only a new Open can make use of it.
 func (h *Host) Readable() bool { return !failsToRead(h.config.FS, h.integrity.unreadable) }
 
-// Despair makes the replicas of a host that is Soundness.Unreadable count as Lost. Until then their groups keep their places.
+// Despair makes the replicas of a host that is Soundness.Unreadable count as lost. Until then they are only silent, since
+// they may hold commits that no other voter has.
 func (h *Host) Despair() { h.integrity.despaired.Store(true) }
+
+func (h *Host) mayReadAgain() bool {
+	in := &h.integrity
+	return in.unreadable != "" && !in.despaired.Load() && !in.blank.Load()
+}
 
 // findUnreadable returns a file that a start reads and the disk cannot, or "".
 func findUnreadable(c Config) string {

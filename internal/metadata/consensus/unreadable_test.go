@@ -33,12 +33,14 @@ func TestAHostStartsOverABadSector(t *testing.T) {
 			if found := h.Soundness(); !found.Unreadable || found.Blank || h.Readable() || h.Lost(1, id(3), true) {
 				t.Fatalf("%+v", found)
 			}
+			// The others wait for it only while the error may yet pass.
+			s.stop(2)
+			s.restart(2, true)
+			s.passTicks(2, 2*maxProbeTicks)
+			s.awaitWaitingFor(2, 1, id(3))
 			if h.Despair(); !h.Lost(1, id(3), true) {
 				t.Fatal("the replica would never be replaced")
 			}
-			// The others do not wait for it.
-			s.stop(2)
-			s.restart(2, true)
 			s.commit(1, 3, 100)
 			if passed.Store(true); !h.Readable() {
 				t.Fatal("the error has not been seen to pass")
