@@ -129,7 +129,7 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindMembership + 3, message: doubt},
 		{kind: transport.KindAudit, message: &metapb.Request{Group: group}, body: []byte{}},
 		{kind: transport.KindWitness, reach: writes, message: &witnesspb.Visit{Mark: &witnesspb.Mark{Run: 5, Count: 1}}},
-		{kind: transport.KindWitness + 1, reach: governs, message: &witnesspb.Peer{Node: 1}},
+		{kind: transport.KindWitness + 1, reach: governs, message: &witnesspb.GiveUp{Node: 1}},
 		{kind: transport.KindWitness + 2, message: &witnesspb.Peer{}},
 		{kind: transport.KindReplicas, message: &clusterpb.LoadReport{Surge: true, Rates: []*clusterpb.Rate{{Namespace: s.ns.Id, PerSecond: 5000}}}},
 		{kind: transport.KindFleet, message: &metapb.Request{}},
@@ -137,10 +137,11 @@ func (s *stranger) requests() []peerRequest {
 		{path: membership.JoinPath, reach: governs, message: &membershippb.Application{ClusterId: s.m.ClusterID(), Formats: node.Formats(), Join: &clusterpb.Join{Node: newcomer}}},
 		{kind: transport.KindMeta + 2, message: &metapb.Request{Group: group}},
 		{kind: transport.KindMeta + 3, message: &metapb.Request{}},
+		{kind: transport.KindMeta + 8, message: &metapb.Request{}},
 	}...)
 }
 
-const peerRequests = 31
+const peerRequests = 32
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}
