@@ -161,6 +161,6 @@ func (s *Server) servesNoMore(w withdrawal) bool {
 	if _, hosted := s.host.Status(w.group); !hosted {
 		return true
 	}
-	answer, _ := s.answer(w.group, namespace.ReadOf(w.snapshot)) // A replica that fails has no answer.
+	answer, _ := s.answer(w.group, namespace.ReadOf(w.snapshot), pageTime) // A replica that fails has no answer.
 	return answer.GetWithdrawn()
 }
