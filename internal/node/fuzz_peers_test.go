@@ -138,10 +138,11 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindMeta + 2, message: &metapb.Request{Group: group}},
 		{kind: transport.KindMeta + 3, message: &metapb.Request{}},
 		{kind: transport.KindMeta + 8, message: &metapb.Request{}},
+		{kind: transport.KindMeta + 4, reach: governs, message: &metapb.Request{Group: group, Body: fuzztest.Encode(&metapb.Withdrawal{Replica: replica, Snapshot: "gone"})}},
 	}...)
 }
 
-const peerRequests = 32
+const peerRequests = 33
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}
