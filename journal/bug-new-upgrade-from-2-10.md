@@ -7,6 +7,8 @@ To raise the number alone would have refused every folder, and cost users their 
 Nothing is converted: whatever applies differently hangs on a field that old entries lack, so the entries' own format stays 10.
 The transport's wire version is 2, which both builds check on every link and stream. A mixed cluster is therefore a cut one, and a node logs which members have the other format.
 
-**Tests.** `TestADirectoryOfTheFormerFormatIsMarkedBeforeItIsOpened`, `TestAMemberOfTheFormerFormatGetsNoLink`.
+**Tests.** `TestADirectoryOfTheFormerFormatIsMarkedBeforeItIsOpened`, `TestAMemberOfTheFormerFormatGetsNoLink`. Both fail without the fix.
+By hand, ten nodes of ac70e00 with snapshots, a branch, open transactions and a large commit under way were killed under load and started with this build, and again one at a time. All read back, digests agreed, and audits were clean.
+Node by node, 14 writes in 524 failed. And 600 logs of ac70e00's seeded model, 134,810 entries, gave this build's machine the same results and rows, byte for byte.
 
 **Cost.** This upgrade needs all nodes stopped together, and cannot be undone. As before, a `formats` record that has rotted is written anew by whichever build meets it, so that alone would let ac70e00 open a newer folder.

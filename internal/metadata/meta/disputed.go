@@ -42,7 +42,8 @@ func (c *Client) corroborate(ctx context.Context, ns *clusterpb.Namespace, query
 // readsForClient leaves out what depends on the moment or the replica, and so cannot be compared.
 func readsForClient(query *pb.Query) bool {
 	switch query.Op.(type) {
-	case *pb.Query_Locate, *pb.Query_List, *pb.Query_ListObjects, *pb.Query_Log, *pb.Query_Diff, *pb.Query_ListSnapshots:
+	case *pb.Query_Locate, *pb.Query_List, *pb.Query_ListObjects, *pb.Query_Log, *pb.Query_Diff, *pb.Query_ListSnapshots,
+		*pb.Query_ListParts, *pb.Query_ListUploads:
 		return true
 	}
 	return false

@@ -7,8 +7,10 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -66,6 +68,60 @@ func TestWhileReplicasDifferOnlyWhatTheyAgreeOnIsRead(t *testing.T) {
 		}
 		if g.client.QueryStale(ctx, g.ns, locating("v1", "same"), false) == nil {
 			g.t.Error("as in an outage, a file on which all agree is not read")
+		}
+	})
+}
+
+func (g *trio) answerAlways(node int, answer *pb.Answer) {
+	g.nets[node].Handle(kindQuery, func(_ transport.Peer, _ []byte, reply transport.Reply) {
+		reply(&metapb.Reply{Body: encode(answer)}, nil)
+	})
+}
+
+// A file is put together from the list of its upload's parts.
+func TestUploadsAndPartsThatReplicasDisputeAreNotListed(t *testing.T) {
+	withTrio(t, func(g *trio) {
+		for node := 1; node <= 3; node++ {
+			g.answerAlways(node, &pb.Answer{Disputed: true, Objects: &pb.Listing{Upload: &pb.Upload{Path: fmt.Sprint(node)}}})
+		}
+		for _, query := range []*pb.Query{
+			{Ref: "upload", Op: &pb.Query_ListParts{ListParts: &pb.ListParts{}}},
+			{Op: &pb.Query_ListUploads{ListUploads: &pb.ListUploads{}}},
+		} {
+			if _, _, err := g.client.Query(g.t.Context(), g.ns, query); !errs.Is(err, errs.Unavailable) {
+				g.t.Errorf("%v gave %v", query, err)
+			}
+		}
+	})
+}
+
+// A replica that is behind has not reached the checkpoint either, and so knows of no dispute.
+func TestInAnOutageADisputedReplicaStillObjectsToARemovedSnapshot(t *testing.T) {
+	withTrio(t, func(g *trio) {
+		removed := &pb.Answer{Error: errs.New(errs.NotFound, "it was removed"), Withdrawn: true, Disputed: true}
+		for node, answer := range map[int]*pb.Answer{1: removed, 2: removed, 3: {Located: &pb.Located{File: &varvepb.File{}, At: 1}}} {
+			g.answerAlways(node, answer)
+		}
+		if answer := g.client.QueryStale(g.t.Context(), g.ns, locating("paper", "a"), false); answer != nil {
+			g.t.Errorf("a snapshot that two replicas know to be removed, by rows that are in doubt, gave %v", answer)
+		}
+	})
+}
+
+func TestWhileReplicasDifferEachKindOfReadIsComparedAndCanAgree(t *testing.T) {
+	withRowsThatDiffer(t, time.Minute, func(g *trio) {
+		time.Sleep(2 * g.compareEvery)
+		for prefix, want := range map[string]string{"s": "", "": errs.Unavailable} {
+			for _, query := range []*pb.Query{
+				{Op: &pb.Query_List{List: &pb.List{Prefix: prefix}}},
+				{Op: &pb.Query_ListObjects{ListObjects: &pb.ListObjects{Prefix: prefix, Limit: 10}}},
+				{Op: &pb.Query_ListObjects{ListObjects: &pb.ListObjects{Prefix: prefix, Limit: 10, Versions: true}}},
+				{Op: &pb.Query_Diff{Diff: &pb.Diff{Prefix: prefix, FromRef: "v0"}}},
+			} {
+				if _, _, err := g.client.Query(g.t.Context(), g.ns, query); errs.Code(err) != want {
+					g.t.Errorf("%v gave %v", query, err)
+				}
+			}
 		}
 	})
 }

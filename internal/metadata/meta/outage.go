@@ -132,10 +132,15 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan *pb.Answer, len(replicas))
+	var forbidden atomic.Bool
 	for _, replica := range replicas {
 		go func() {
 			answer, _ := c.queryReplica(ctx, ns, replica, query, led) // A replica that fails has no answer.
 			if answer != nil && c.corroborate(ctx, ns, query, answer) != nil {
+				// A withdrawal that is in dispute is no answer, but it forbids that of a replica which may only be behind.
+				if answer.Withdrawn {
+					forbidden.Store(true)
+				}
 				answer = nil
 			}
 			if answer != nil && !slices.Contains(answer.VouchedAmong, replica) {
@@ -149,6 +154,8 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 		switch answer := <-answers; {
 		case answer.GetWithdrawn():
 			return answer
+		case forbidden.Load():
+			return nil
 		case answer == nil || answer.Error != nil || answer.Branch:
 		case led && len(answer.VouchedAmong) > 0:
 			voters := fmt.Sprint(slices.Sorted(slices.Values(answer.VouchedAmong)))
