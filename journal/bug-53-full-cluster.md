@@ -9,13 +9,13 @@
 At first only the leader's disk was measured, and only as a commit was admitted. Now every node measures as it applies entries, and one that is short tells its fellow voters. A leader acts as if it were short itself
 when its group has no majority without such a voter. One follower that is short is gone round, since the other two can still delete.
 And each entry says whether room is short (`namespace/room.go`). Then a job that adds files is refused with `full`, and so is the commit of a transaction or a spill that does more than delete. A transaction stays open.
-A client's job that has begun to write cannot be taken back, so it waits for room or for an abort, and its caller with it. Meanwhile its transaction or branch cannot be read. A raw caller that gave no request ID is told `unknown`.
+A client's job that has begun to write cannot be taken back, so it waits for room or for an abort, and its caller with it. Meanwhile its transaction or branch cannot be read. It does not expire either, so it keeps its base until someone aborts it. A raw caller that gave no request ID is told `unknown`.
 
 What remains: a commit that has its version is folded whatever the room. That turns each intent into a file's row and a row of history. To pause it would hold up every large deletion, since a namespace has one staged commit.
 `TestACommitThatHasItsVersionLeavesRoomForDeleting` is expected to fail. It shows that the work goes on, and does not fill a disk.
 
 **Tests.** `TestCommitsWithoutShardsLeaveRoomForDeleting`, `TestAFullClusterCompactsPacksThatAreMostlyDead`, `TestAFullClusterDeletesWhileOthersKeepTryingToAdd`.
-`TestCommitsLeaveFollowersRoomForDeleting` and `TestWorkThatWasAdmittedLeavesRoomForDeleting` showed the second part, and `namespace/room_test.go` has its cases.
+`TestCommitsLeaveFollowersRoomForDeleting` and `TestWorkThatWasAdmittedLeavesRoomForDeleting` showed the second part, and `namespace/room_test.go` has its cases. `TestReplicasAgreeWhileRoomComesAndGoes` guards determinism.
 
 **Cost.** Copies, restores and empty files are refused a little earlier. A node that applies entries measures its disk 20 times a second. Protocol: `makes_room` in `Put` and `Move`, which an older build ignores.
 `Entry.short_of_room` is new, and an entry without it applies as it did. So is a message that a node sends twice a second, only while it is short.
