@@ -42,7 +42,7 @@ func (a Address) check(checkPath func(string) error) error {
 	if err := names.CheckNamespace(a.Namespace); err != nil {
 		return err
 	}
-	if _, err := names.ParseRef(a.Ref); err != nil {
+	if err := names.CheckRef(a.Ref); err != nil {
 		return err
 	}
 	return checkPath(a.Path)

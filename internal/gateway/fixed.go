@@ -22,7 +22,7 @@ type outage struct {
 // askFixed reads at a snapshot or a numbered version. What those hold never changes, but the snapshot can be removed and the
 // namespace deleted, which a replica may have missed. So the leader is asked, and if it cannot answer, a majority of the replicas.
 // One replica's word is taken only in an outage.
-func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
+func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, bound bool) (*pb.Answer, error) {
 	known, _ := g.outages.Load(ns.Id)
 	last, _ := known.(outage)
 	led := false
@@ -49,7 +49,7 @@ func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *
 		return answer, answer.Error
 	}
 	// The name may have a new owner, with other files under the same numbers, and only the root can rule that out.
-	meant := answer.KeepsName || query.GetLocate().GetEtag() != "" || sameOf(ctx).given(ns)
+	meant := answer.KeepsName || bound || query.GetLocate().GetEtag() != "" || sameOf(ctx).given(ns)
 	if !meant || g.maps.Map().Namespace(ns.Name).GetId() != ns.Id {
 		switch now, err := g.lookupFresh(ctx, ns.Name); {
 		case errs.Is(err, errs.Unavailable) && !meant:

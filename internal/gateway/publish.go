@@ -125,7 +125,15 @@ func (p *Publish) Add(change *varvepb.Change, content Content) error {
 
 // AddLogged is Add for a change as the log takes it. A put that reuses blocks has no content. The change's Object
 // may be filled in until the next call, since it tells of the content.
-func (p *Publish) AddLogged(added *pb.Change, content Content) error {
+func (p *Publish) AddLogged(added *pb.Change, content Content) (err error) {
+	if from := added.GetChange().GetCopy(); from != nil {
+		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+	} else if from := added.GetChange().GetRestore(); from != nil {
+		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+	}
+	if err != nil {
+		return err
+	}
 	if err := namespace.CheckLogged(added); err != nil {
 		return err
 	}
@@ -138,7 +146,6 @@ func (p *Publish) AddLogged(added *pb.Change, content Content) error {
 		p.blocks += len(added.Blocks)
 		return nil
 	}
-	var err error
 	if p.upload == nil {
 		if p.upload, err = p.g.beginUpload(p.uploading, p.ns, p.to, p.mostBytes); err != nil {
 			return p.g.checkSuccessor(p.ctx, p.ns, err)

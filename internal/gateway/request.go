@@ -116,6 +116,14 @@ func (g *Gateway) decide(ctx context.Context, name string, command *pb.Command) 
 	if err != nil {
 		return nil, err
 	}
+	if begin := command.GetBegin(); begin != nil {
+		_, err = g.unbind(ctx, ns, &begin.Ref)
+	} else if snapshot := command.GetCreateSnapshot(); snapshot != nil {
+		_, err = g.unbind(ctx, ns, &snapshot.Ref)
+	}
+	if err != nil {
+		return nil, err
+	}
 	// What ends a doubt or a transaction is never refused, since it leaves less to do.
 	flow := flowOf(ctx, ns)
 	if command.GetSettle() == nil && command.GetCommitTransaction() == nil {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -50,9 +51,31 @@ func (g *Gateway) keepTo(ctx context.Context, ns *clusterpb.Namespace) (_ *clust
 			return nil, err
 		}
 		if !same.given(ns) {
-			return nil, errs.New(errs.NotFound, "the namespace %q has been deleted since this work began, and another has its name", ns.Name)
+			return nil, errSucceeded(ns.Name)
 		}
 	}
 	same.found.Store(ns)
 	return ns, nil
+}
+
+func errSucceeded(name string) error {
+	return errs.New(errs.NotFound, "the namespace %q has been deleted since this work began, and another has its name", name)
+}
+
+// unbind makes a bound ref one that the namespace's log knows, unless it is another namespace's. It reports whether it was bound.
+func (g *Gateway) unbind(ctx context.Context, ns *clusterpb.Namespace, ref *string) (bound bool, err error) {
+	plain, id := names.Unbind(*ref)
+	if id == 0 {
+		return false, nil
+	} else if id == ns.Id {
+		*ref = plain
+		return true, nil
+	}
+	// Either the caller or this node is behind.
+	if ns, err = g.lookupFresh(ctx, ns.Name); err != nil {
+		return false, err
+	} else if ns.Id == id {
+		return false, errRecreated(ns.Name)
+	}
+	return false, errSucceeded(ns.Name)
 }

@@ -169,6 +169,9 @@ type held struct {
 }
 
 func (g *Gateway) hold(ctx context.Context, ns *clusterpb.Namespace, kind pb.Transaction_Kind, ref string) (*held, error) {
+	if _, err := g.unbind(ctx, ns, &ref); err != nil {
+		return nil, err
+	}
 	begin := &pb.Begin{Kind: kind, Ref: ref, LifeMs: uint64(max(g.leaseLife, time.Second).Milliseconds()), Salt: rand.Uint64()}
 	result, err := g.harmless(ctx, ns, &pb.Command{Op: &pb.Command_Begin{Begin: begin}})
 	if err != nil {

@@ -149,7 +149,8 @@ type s3Reply struct {
 
 // version and at read a header that is missing as 0, which no model agrees with outside a transaction.
 func (r s3Reply) version() uint64 {
-	version, _ := strconv.ParseUint(strings.TrimPrefix(r.header.Get("X-Amz-Version-Id"), "v"), 10, 64)
+	ref, _, _ := strings.Cut(r.header.Get("X-Amz-Version-Id"), "_")
+	version, _ := strconv.ParseUint(strings.TrimPrefix(ref, "v"), 10, 64)
 	return version
 }
 

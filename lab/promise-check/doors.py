@@ -89,7 +89,7 @@ class PythonJob(TreeJob):
         def work():
             with self.library.pinned(f"{self.ns}/d/") as url:
                 self.library.download(url, folder)
-                return int(varve.Address.parse(url).ref[1:])
+                return varve.Address.parse(url).version
         with self.folder() as folder:
             self.note_tree(*self.timed(work), folder, "P77")
 

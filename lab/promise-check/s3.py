@@ -31,7 +31,7 @@ def sign(key, verb, host, path, query, headers, body):
 
 def version_of(headers):
     """What a transaction has written itself has none."""
-    return int(re.sub(r"\D", "", headers.get("X-Amz-Version-Id", "")) or 0)
+    return int(re.sub(r"\D", "", headers.get("X-Amz-Version-Id", "").partition("_")[0]) or 0)
 
 
 class S3Job(Job):

@@ -104,3 +104,29 @@ func looksLikeDate(name string) bool {
 
 // VersionRef returns the ref of a version.
 func VersionRef(version uint64) string { return "v" + strconv.FormatUint(version, 10) }
+
+// BoundRef returns the ref of a version of just one namespace, such as "v42_13835058055282163712". Unlike "v42", it means
+// nothing in another that is given the same name. No snapshot's name has an underscore.
+func BoundRef(version, namespaceID uint64) string {
+	return VersionRef(version) + "_" + strconv.FormatUint(namespaceID, 10)
+}
+
+// Unbind takes the namespace's ID out of a bound ref, which ParseRef does not know. It returns any other ref as it is, with 0.
+func Unbind(ref string) (_ string, namespaceID uint64) {
+	version, rest, bound := strings.Cut(ref, "_")
+	if !bound || !looksLikeVersion(version) {
+		return ref, 0
+	}
+	id, _, _ := strings.Cut(rest, "~")
+	if namespaceID, err := strconv.ParseUint(id, 10, 64); err == nil && namespaceID != 0 {
+		return version + rest[len(id):], namespaceID
+	}
+	return ref, 0
+}
+
+// CheckRef reports why a client's ref, which may be bound, is none.
+func CheckRef(ref string) error {
+	ref, _ = Unbind(ref)
+	_, err := ParseRef(ref)
+	return err
+}

@@ -96,7 +96,7 @@ func (v *visit) readText(ref string, cut bool) (text string, err error) {
 
 func (v *visit) read(answer *reply, ref string, header http.Header) error {
 	// They are joined into one address, which must come apart the same way.
-	if _, err := names.ParseRef(ref); cmp.Or(err, names.CheckNamespace(v.Namespace)) != nil {
+	if cmp.Or(names.CheckRef(ref), names.CheckNamespace(v.Namespace)) != nil {
 		return errs.New(errs.Invalid, "the link to this file is broken")
 	}
 	where := strings.TrimSuffix(v.Namespace+"@"+ref, "@")

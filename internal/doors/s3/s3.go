@@ -68,8 +68,7 @@ func locate(bucket, key string) location {
 
 // named reports whether any bucket could have that name.
 func (l location) named() bool {
-	_, err := names.ParseRef(l.ref)
-	return err == nil && names.CheckNamespace(l.namespace) == nil && !strings.HasSuffix(l.bucket, "--")
+	return names.CheckRef(l.ref) == nil && names.CheckNamespace(l.namespace) == nil && !strings.HasSuffix(l.bucket, "--")
 }
 
 // request is one, while it is being served.
@@ -113,6 +112,7 @@ func (r *request) serve() (err error) {
 	if err := r.authenticate(); err != nil {
 		return err
 	}
+	r.keepTo(0) // Version IDs depend on which namespace is found.
 	op, err := r.findOperation()
 	if err != nil {
 		return err

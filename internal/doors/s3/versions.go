@@ -21,15 +21,20 @@ const noVersionID = "null"
 
 const maxLooksAtOldest = 5
 
-func versionID(version uint64) string {
+// versionID is of the namespace that the request has last used. One whose name was another's before binds its IDs to itself,
+// so that no two of a name give the same.
+func (r *request) versionID(version uint64) string {
 	if version == 0 {
 		return noVersionID
+	} else if ns := gateway.Found(r.ctx); ns.GetSuccessor() {
+		return names.BoundRef(version, ns.Id)
 	}
 	return names.VersionRef(version)
 }
 
 func parseVersionID(id string) (uint64, error) {
-	ref, err := names.ParseRef(id)
+	plain, _ := names.Unbind(id)
+	ref, err := names.ParseRef(plain)
 	if id != noVersionID && (err != nil || ref.Version == 0 || ref.Back != 0) {
 		return 0, s3err.GetInvalidArgumentErr(s3err.InvalidArgVersionId, id)
 	}
@@ -41,7 +46,7 @@ func errEmptyVersionID() error { return invalidArgument("a version ID must not b
 
 func (r *request) setVersionID(header string, version uint64) {
 	if version != 0 {
-		r.w.Header().Set(header, versionID(version))
+		r.w.Header().Set(header, r.versionID(version))
 	}
 }
 
@@ -69,7 +74,7 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 	at := func(ref string) (*gateway.Download, error) {
 		a.Ref = ref
 		d, err := open(r.ctx, a)
-		if err == nil && d.File.Version != version {
+		if err == nil && r.versionID(d.File.Version) != id {
 			d.Close()
 			another := errs.New(errs.NotFound, "it is another version")
 			another.Paths = []*varvepb.PathVersion{{Path: a.Path}}
@@ -105,7 +110,7 @@ func (r *request) checkReached(a gateway.Address, version uint64) error {
 	}
 	page, err := r.gateway.ListObjects(r.ctx, a.Namespace, a.Ref, &pb.ListObjects{Prefix: "/"})
 	if err == nil && version > page.At {
-		return s3err.GetNoSuchVersionErr(a.Path, versionID(version))
+		return s3err.GetNoSuchVersionErr(a.Path, r.versionID(version))
 	}
 	return err
 }
@@ -130,10 +135,10 @@ func (r *request) listVersions() error {
 	}
 	result.CommonPrefixes, result.IsTruncated, result.NextKeyMarker = l.folders, &l.last.More, r.next(l)
 	if l.last.More {
-		result.NextVersionIdMarker = new(versionID(l.last.AfterVersion))
+		result.NextVersionIdMarker = new(r.versionID(l.last.AfterVersion))
 	}
 	for _, entry := range l.entries {
-		o, id := l.object(entry, r.owner()), versionID(entry.File.Version)
+		o, id := l.object(entry, r.owner()), r.versionID(entry.File.Version)
 		if entry.Deleted {
 			marker := types.DeleteMarkerEntry{Key: o.Key, VersionId: &id, IsLatest: &entry.Latest, LastModified: o.LastModified, Owner: o.Owner}
 			result.DeleteMarkers = append(result.DeleteMarkers, marker)

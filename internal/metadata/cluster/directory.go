@@ -42,14 +42,21 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	}
 	replicaSet := firstReplicaSet(founders, cmp.Or(create.Replicas, usualSize), m.state.epoch+1)
 	replicaSet.Home = home.GetId()
+	successor := create.MarkSuccessor && m.state.mayHaveGiven(create.Name)
 	var archived uint64
 	if len(m.state.namespaces) >= maxNamespaces {
 		archived = m.archive(batch)
 	}
 	m.change(batch, &clusterpb.Delta{ArchivedEpoch: archived, Namespaces: []*clusterpb.Namespace{{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
+		Successor: successor,
 	}}})
 	return nil
+}
+
+// mayHaveGiven is true of any name once there is an archive, which cannot be searched by name.
+func (m *Map) mayHaveGiven(name string) bool {
+	return m.archivedEpoch != 0 || slices.ContainsFunc(m.namespaces, func(ns *clusterpb.Namespace) bool { return ns.Name == name })
 }
 
 func (m *Machine) checkNameFree(batch *tables.Batch, name string) *errs.Error {

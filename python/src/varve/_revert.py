@@ -63,7 +63,7 @@ def revert(client: "Client", at: Address, message: str, author: str, key: str) -
         if not changed:
             return undo(versions)
         conflict = Conflict(f"later commits have changed what {after.ref} did; revert those first")
-        conflict.paths, conflict.head = changed, int(now.ref[1:])
+        conflict.paths, conflict.head = changed, now.version or 0
         raise conflict
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 
 from .address import Address
 from .config import Config
@@ -19,12 +20,17 @@ class Same:
     def headers(self) -> dict[str, str]:
         return dict(self._seen)
 
+    def bind(self, at: Address) -> Address:
+        """Puts the namespace's ID into a numbered address, so that it means no other wherever it is taken."""
+        known = self._seen.get(HEADER, "").partition("=")[2]
+        return replace(at, ref=f"{at.ref}_{known}") if known and "_" not in at.ref else at
+
     def hear(self, header: str | None) -> None:
         if header and self._seen.setdefault(HEADER, header) != header:
             raise NotFound(f"the namespace {header.partition('=')[0]!r} has been deleted while it was being read")
 
 
-# A pinned address is a plain string, which may be handed to any client or file system of this process.
+# The bare number of a pinned version, too, may be handed to any client or file system of this process.
 _pins: list[tuple[tuple[str, ...], str, Same]] = []
 
 

@@ -230,12 +230,12 @@ class Client:
         same = self._same(at)
         if at.ref and at.moving:
             at = at.pin(self._base(at, same))
-        if at.ref and not (at.ref[0] == "v" and at.ref[1:].isdecimal()):
+        if at.ref and at.version is None:
             yield str(at)
             return
         version, hold = self._hold(at, same)
         with hold or nullcontext(), pinning(self._session.config, at.pin(version), same):
-            yield str(at.pin(version))
+            yield str(same.bind(at.pin(version)))
             if hold:
                 hold.abandon()
 
