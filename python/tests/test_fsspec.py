@@ -65,13 +65,14 @@ def test_a_transaction_is_one_commit_and_reads_its_own_writes(client, fs, ns):
         txn.message = "all at once"
         with fsspec.open(f"varve://{ns}/a", "w") as file:
             file.write("a")
-        fs.open(f"{ns}/left-open", "wb").write(b"b")
+        with fs.open(f"{ns}/e", "wb") as file:
+            file.write(b"b")
         fs.rm(f"{ns}/old")
         fs.mv(f"{ns}/moving", f"{ns}/d/moved")
         assert fs.cat(f"{ns}/**/[am]*") == {f"{ns}/a": b"a", f"{ns}/d/moved": b"moving"}
         assert client.namespace(ns).head == 1
     assert (txn.version, next(client.log(ns)).message) == (2, "all at once")
-    assert fs.find(ns) == [f"{ns}/a", f"{ns}/d/moved", f"{ns}/left-open"]
+    assert fs.find(ns) == [f"{ns}/a", f"{ns}/d/moved", f"{ns}/e"]
 
 
 def test_a_transaction_that_fails_commits_nothing(client, fs, ns):

@@ -195,13 +195,6 @@ def test_an_append_that_cannot_read_the_file_leaves_it_alone(client, fs, ns, mon
     assert client.read(f"{ns}/a") == data
 
 
-def test_a_text_file_that_is_left_open_enters_its_transaction_whole(fs, ns):
-    with fs.transaction:
-        file = fs.open(f"{ns}/a", "w")
-        file.write("whole")
-    assert fs.cat(f"{ns}/a") == b"whole"
-
-
 def test_an_inner_block_does_not_commit_the_outer_transaction(client, fs, ns):
     with pytest.raises((varve.Invalid, ZeroDivisionError)), fs.transaction:
         fs.pipe(f"{ns}/a", b"half")

@@ -6,7 +6,6 @@ import os
 import sys
 import tempfile
 import threading
-import warnings
 import weakref
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -15,10 +14,11 @@ from typing import Any
 
 import fsspec.spec
 import fsspec.transaction
+from fsspec.compression import compr
 
 from ._publish import commit_options
 from ._sources import SPOOL_BYTES
-from ._unwinding import check_noticeable, ends_compressor, releases_exception
+from ._unwinding import Circumstances, check_noticeable, warn_unfinished
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
@@ -70,18 +70,17 @@ class FileToWrite(io.BufferedIOBase):
     """It gathers its bytes locally, so a writer may seek and an upload can be repeated, and publishes them when it is closed.
 
     A wrapper closes it in the same way after an exception as without one. So it looks for itself whether one is being
-    handled that was not when it was opened, and then publishes nothing.
+    handled that was not when it was opened, and then publishes nothing. Nor does a file that is only dropped, or closed by
+    a finalizer: nothing shows whether that is whole.
     """
 
     def __init__(self, path: str, mode: str, publish: Callable[[Any], None], deferred: bool) -> None:
         self.path, self.mode, self._deferred, self._pid = path, mode, deferred, os.getpid()
         self._publish: Callable[[Any], None] | None = publish
         self._spool = tempfile.SpooledTemporaryFile(SPOOL_BYTES)  # noqa: SIM115
-        self._handled, self._fatal = sys.exc_info()[1], getattr(sys, "last_value", None)
-        #: Whether it is worth publishing if it is only dropped: it was last used while all was well.
-        self._sound = False
-        #: Whether a compressor has written its end, so that a later exception has not cut it short.
-        self._ended = False
+        self._opened, self._fatal = Circumstances(), getattr(sys, "last_value", None)
+        #: Whether it was discarded for want of a `close`.
+        self.dropped = False
         #: What its writer holds, if that is a wrapper with a buffer of its own.
         self.wrapper: Callable[[], Any] | None = None
         _open_files.add(self)
@@ -101,14 +100,19 @@ class FileToWrite(io.BufferedIOBase):
         except OSError:
             self.discard()  # A wrapper whose last flush fails closes it all the same.
             raise
-        self._sound, self._ended = self._exception() is None, ends_compressor(sys._getframe().f_back)
         return count
+
+    def flush(self) -> None:
+        self._opened.note_flush(sys._getframe().f_back)
+        super().flush()
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         return self._spool.seek(offset, whence)
 
     def __exit__(self, kind: type[BaseException] | None, exception: BaseException | None, _: object) -> None:
-        if kind is None:
+        if kind is None and not self.closed and self._opened.dropped():
+            self._give_up()
+        elif kind is None:
             self._close()
         elif not self.closed:
             self.discard()
@@ -117,31 +121,24 @@ class FileToWrite(io.BufferedIOBase):
             self.discard()
 
     def __del__(self) -> None:
-        # The compressors of fsspec's OpenFile never close the file beneath them. One that is collected before its wrapper
-        # lacks what that still holds.
-        self._sound &= self.wrapper is None
         self._dealloc_warn(self)
-        self._close()
+        self.discard()
 
-    def _dealloc_warn(self, dropped: object) -> None:
+    def _dealloc_warn(self, _: object) -> None:
         """Python's own wrappers call this when they are dropped, before they flush and close it."""
-        if self.closed:
-            return
-        if self._pid != os.getpid():  # A forked child must not publish its parent's half.
-            self.discard()
-        elif dropped is self and not self._sound or self._exception() or not self._ended and releases_exception():
+        if not self.closed:
             self._give_up()
-
-    def _exception(self) -> BaseException | None:
-        exception = sys.exc_info()[1]
-        return None if exception is self._handled else exception
 
     def _give_up(self) -> None:
         self.discard()
-        warnings.warn(f"{self.path} was not published, since its writer did not finish it", RuntimeWarning, stacklevel=1)
+        self.dropped = True
+        if self._pid == os.getpid():  # A forked child has only let go of its parent's file.
+            warn_unfinished(self.path)
 
     def close(self) -> None:
-        if not self.closed and (exception := self._exception()) is not None:
+        if not self.closed and self._opened.dropped():
+            self._give_up()
+        if not self.closed and (exception := self._opened.exception()) is not None:
             self.discard()
             check_noticeable(exception, self.path)
             # From a `with` block it goes on as it would have. One who closes the file in a handler must not think it saved.
@@ -164,7 +161,7 @@ class FileToWrite(io.BufferedIOBase):
             self.discard()
 
     def discard(self) -> None:
-        self._publish = self._handled = None
+        self._publish = None
         self._spool.close()
         super().close()
 
@@ -174,7 +171,7 @@ _open_files: "weakref.WeakSet[FileToWrite]" = weakref.WeakSet()
 
 @atexit.register
 def _drop_files_if_dying() -> None:
-    """Python is about to close them, even if it is ending because of an exception."""
+    """Another handler may be about to close them, although Python is ending because of an exception."""
     for file in list(_open_files):
         if not file.closed and getattr(sys, "last_value", None) is not file._fatal:
             file._give_up()
@@ -212,6 +209,23 @@ class Compressed(io.BufferedIOBase):
             self._compressor.close()
         finally:
             self._file.close()
+
+
+class _Codec:
+    """Stands in for one of fsspec's, since `fsspec.open` applies those itself. It leaves any other file system's files alone."""
+
+    def __init__(self, plain: Callable[..., Any]) -> None:
+        self._plain = plain
+
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        compressor = self._plain(*arguments, **options)
+        return Compressed(compressor, arguments[0]) if arguments and isinstance(arguments[0], FileToWrite) else compressor
+
+
+def adapt_compressors() -> None:
+    for name, codec in list(compr.items()):
+        if name is not None and not isinstance(codec, _Codec):
+            compr[name] = _Codec(codec)
 
 
 class FileSystemTransaction(fsspec.transaction.Transaction):
@@ -271,7 +285,10 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
 
     def _finish(self, commit: bool) -> None:
         with self._renewals:
-            super().complete(commit)
+            unclosed = [file.path for file in self.files if commit and (file.dropped or not file.closed)]
+            super().complete(commit and not unclosed)
+            if unclosed:
+                raise Invalid(f"nothing was committed, since {unclosed[0]} was not closed, and may not be whole")
             for txn in filter(None, self._open.values()):
                 if txn is not self._written or not commit:
                     txn.abandon()

@@ -1,8 +1,7 @@
-"""Exceptions that cut a file short. Some are never passed on to the library, and it must find them on the stack."""
+"""How a file is cut short: by an exception, or by being dropped. Either way it is closed, just as a whole one is."""
 
-import dis
-import inspect
 import sys
+import warnings
 from types import FrameType
 
 from .errors import Invalid
@@ -15,63 +14,46 @@ def check_noticeable(exception: BaseException | None, path: str) -> None:
         raise Invalid(f"{path} was not published, since {exception!r} may have cut it short; close it before that") from exception
 
 
-def releases_exception() -> bool:
-    """Whether the caller's own code is just leaving a handler. What is dropped then was held by the frames that had failed."""
+def warn_unfinished(path: str) -> None:
+    """There is nobody to raise to when a file is dropped."""
+    warnings.warn(f"{path} was not published, since its writer did not close it", RuntimeWarning, stacklevel=1)
+
+
+class Circumstances:
+    """What was going on when a file was opened. A handler or a finalizer may write a whole file of its own."""
+
+    def __init__(self) -> None:
+        self._handled, self._finalizer, self._zip_ended = sys.exc_info()[1], _finalizer(), False
+
+    def exception(self) -> BaseException | None:
+        """The one that is being handled, if it came later."""
+        exception = sys.exc_info()[1]
+        return None if exception is self._handled else exception
+
+    def dropped(self) -> bool:
+        """Whether it is a finalizer that closes the file, and not its writer."""
+        frame = _finalizer()
+        if frame is None or frame is self._finalizer:
+            return False
+        # fsspec's file system for zip files leaves that to its finalizer, even if it has been closed itself.
+        return not (self._zip_ended and _module(frame) == "fsspec.implementations.zip")
+
+    def note_flush(self, caller: FrameType | None) -> None:
+        if caller is not None and _module(caller) == "zipfile":  # That is its last step.
+            self._zip_ended = _finalizer() is self._finalizer and self.exception() is None
+
+
+def _finalizer() -> FrameType | None:
+    """The frame in which Python is disposing of an object, if that is what has led here."""
     frame: FrameType | None = sys._getframe()
-    while frame is not None and _module(frame).partition(".")[0] in ("varve", "fsspec", *_COMPRESSORS):
+    while frame is not None:
+        # The base of Python's files has a finalizer with no frame. It marks the file, and calls its `close`.
+        name = frame.f_code.co_name
+        if name == "__del__" or name == "close" and "_finalizing" in getattr(frame.f_locals.get("self"), "__dict__", ()):
+            return frame
         frame = frame.f_back
-    last = _instructions(frame)[-3:] if frame else []
-    # With `except … as name`, it is the name that lets go last.
-    return last[-1:] == ["POP_EXCEPT"] or last[:2] == ["POP_EXCEPT", "LOAD_CONST"] and last[-1].startswith("STORE_")
-
-
-def ends_compressor(writer: FrameType | None) -> bool:
-    """Whether a write is of one that its caller closes. The file beneath is then whole, though it is left to be dropped."""
-    while writer is not None and _module(writer) in _COMPRESSORS:
-        if writer.f_code.co_name == "close":
-            return not releases_exception()
-        writer = writer.f_back
-    return False
-
-
-_COMPRESSORS = ("gzip", "bz2", "lzma", "zipfile", "tarfile")
-
-
-def exception_behind_cache() -> BaseException | None:
-    """The exception that is ending a `with` block, if it is that which has one of fsspec's caches upload a file."""
-    exception = sys.exc_info()[1]
-    if exception is None or exception.__traceback__ is None:
-        return None
-    frame: FrameType | None = sys._getframe()
-    while frame is not None and (_module(frame), frame.f_code.co_name) not in _CACHE_UPLOADS:
-        frame = frame.f_back
-    if frame is None:
-        return None
-    failed = exception.__traceback__.tb_frame
-    while frame is not None and frame is not failed and frame.f_code.co_name != "__exit__":
-        frame = frame.f_back
-    if frame is not None and frame is not failed and _is_told_all_is_well(frame):
-        return None  # The file has a block of its own, and that has ended well.
-    return exception if _instructions(failed)[-1:] == ["WITH_EXCEPT_START"] else None
-
-
-_CACHE_UPLOADS = {("fsspec.implementations.cached", "commit"), ("fsspec.implementations.cached", "commit_many")}
-
-
-def _is_told_all_is_well(exit_frame: FrameType) -> bool:
-    names, rest, _, values = inspect.getargvalues(exit_frame)
-    told = [*(values.get(name, ...) for name in names[1:]), *(values.get(rest, ()) if rest else ())]
-    return len(told) == 3 and all(each is None for each in told)
+    return None
 
 
 def _module(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__", ""))
-
-
-def _instructions(frame: FrameType) -> list[str]:
-    """Their names, up to the one that it is carrying out."""
-    return [
-        each.opname
-        for each in dis.get_instructions(frame.f_code)
-        if each.offset <= frame.f_lasti and each.opname != "EXTENDED_ARG"
-    ]

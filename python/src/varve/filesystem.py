@@ -20,10 +20,10 @@ from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 
+from ._caches import check_whole
 from ._downloads import Wanted, download
-from ._fsspec_parts import Compressed, FileSystemTransaction, FileToRead, FileToWrite, describe, folder
+from ._fsspec_parts import FileSystemTransaction, FileToRead, FileToWrite, adapt_compressors, describe, folder
 from ._trees import check_folder, entered
-from ._unwinding import check_noticeable, exception_behind_cache
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
 from .client import Client
@@ -170,10 +170,7 @@ class VarveFileSystem(AbstractFileSystem):
 
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
         os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
-        if (exception := exception_behind_cache()) is not None:
-            os.remove(lpath)  # Or the cache would serve it as the file.
-            check_noticeable(exception, rpath)
-            raise exception
+        check_whole(lpath, rpath)
         if not os.path.isdir(lpath):
             self.pipe_file(rpath, Path(lpath), mode, callback, **options)
 
@@ -233,12 +230,13 @@ class VarveFileSystem(AbstractFileSystem):
         """For a writer it puts on the wrappers itself, so that the file is published just if all of them end well."""
         if "r" in mode:
             return super().open(path, mode, block_size, cache_options, compression, **options)
+        adapt_compressors()
         text = {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
         compression = get_compression(path, compression)
         file = outer = super().open(path, mode.replace("t", "").replace("b", "") + "b", block_size, cache_options, **options)
         try:
             if compression is not None:
-                outer = Compressed(compr[compression](file, mode=mode[0]), file)
+                outer = compr[compression](file, mode=mode[0])
             if "b" not in mode:
                 outer = io.TextIOWrapper(outer, **text)
         except BaseException:

@@ -1,0 +1,164 @@
+"""Only its writer's `close` publishes a file. One that is dropped may be a half, and nothing shows whether it is."""
+
+import gc
+import gzip
+import io
+import json
+import subprocess
+import sys
+import zipfile
+from contextlib import suppress
+
+import fsspec
+import pyarrow.parquet
+import pytest
+
+import varve
+
+pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+
+
+class Holder:
+    def __init__(self, file):
+        self.file = file
+
+    def __del__(self):
+        self.file.close()
+
+
+class Wrapper(io.RawIOBase):
+    def __init__(self, file):
+        self.file = file
+
+    def close(self):
+        self.file.close()
+
+
+def half(file):
+    file.write("half" if isinstance(file, io.TextIOBase) else b"half")
+    return file
+
+
+def one_member(file):
+    with gzip.open(file, "wb") as member:
+        member.write(b"first")
+    return file
+
+
+def one_entry(archive):
+    archive.writestr("first", b"1")
+    return archive
+
+
+def zip_file_system(url):
+    archive = fsspec.filesystem("zip", fo=url, mode="w")
+    archive.pipe("first", b"1")
+    return archive
+
+
+def one_row_group(file):
+    table = pyarrow.table({"a": [1]})
+    writer = pyarrow.parquet.ParquetWriter(file, table.schema)
+    writer.write_table(table)
+    return writer
+
+
+def opened(url, mode="wb", **options):
+    return fsspec.open(url, mode, **options).open()
+
+
+UNCLOSED = {
+    "bytes": lambda url: half(opened(url)),
+    "text": lambda url: half(opened(url, "w")),
+    "buffered": lambda url: half(io.BufferedWriter(opened(url))),
+    "compressed": lambda url: half(opened(url, compression="gzip")),
+    "compressed text": lambda url: half(opened(url, "w", compression="zip")),
+    "between members": lambda url: one_member(opened(url)),
+    "zip": lambda url: one_entry(zipfile.ZipFile(opened(url), "w")),
+    "zip file system": zip_file_system,
+    "parquet": lambda url: one_row_group(opened(url)),
+    "another's finalizer": lambda url: Holder(half(opened(url))),
+    "another's wrapper": lambda url: Wrapper(half(opened(url))),
+    "cached text": lambda url: half(opened(f"simplecache::{url}", "w")),
+    "cached, another's finalizer": lambda url: Holder(half(opened(f"simplecache::{url}"))),
+}
+
+
+@pytest.mark.parametrize("in_cycle", [False, True])
+@pytest.mark.parametrize("writer", UNCLOSED)
+def test_a_file_that_outlives_the_exception_that_cut_it_short_is_not_published(client, ns, writer, in_cycle, recwarn):
+    with suppress(ZeroDivisionError):
+        held = [UNCLOSED[writer](f"varve://{ns}/a")]
+        raise ZeroDivisionError
+    if in_cycle:
+        held.append(held)
+    del held
+    gc.collect()
+    assert client.namespace(ns).head == 0
+    assert any(f"{ns}/a was not published" in str(warning.message) for warning in recwarn)
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_job_that_ends_without_closing_its_file_is_told(client, ns, mode):
+    job = f"import fsspec; file = fsspec.filesystem('varve').open('{ns}/a', '{mode}')"
+    assert b"was not published" in subprocess.run([sys.executable, "-c", job], capture_output=True).stderr
+    assert client.namespace(ns).head == 0
+
+
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_file_that_is_opened_by_hand_is_published_by_its_close(ns, mode, compression):
+    file = half(opened(f"varve://{ns}/a", mode, compression=compression))
+    file.close()
+    with fsspec.open(f"varve://{ns}/a", compression=compression) as published:
+        assert published.read() == b"half"
+
+
+@pytest.mark.parametrize("through", ["", "simplecache::"])
+def test_a_zip_file_system_that_was_closed_is_published(client, ns, through):
+    zip_file_system(f"{through}varve://{ns}/a").close()
+    gc.collect()
+    assert zipfile.ZipFile(io.BytesIO(client.read(f"{ns}/a"))).namelist() == ["first"]
+
+
+@pytest.mark.parametrize("through", ["", "simplecache::"])
+def test_a_finalizer_or_a_handler_may_write_a_file_of_its_own(client, ns, through):
+    class Reporting:
+        def __del__(self):
+            half(opened(f"{through}varve://{ns}/finalizer", "w")).close()
+
+    Reporting()
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        half(opened(f"{through}varve://{ns}/handler", "w")).close()
+    assert [file.path for file in client.ls(ns)] == ["finalizer", "handler"]
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_cache_uploads_no_file_that_is_closed_because_of_an_exception(client, ns, cache, mode):
+    file = half(opened(f"{cache}::varve://{ns}/a", mode))
+    with pytest.raises(ZeroDivisionError):
+        try:
+            raise ZeroDivisionError
+        except ZeroDivisionError:
+            file.close()
+    assert client.namespace(ns).head == 0
+
+
+def test_a_cache_uploads_all_of_several_files(client, ns):
+    with fsspec.open_files([f"simplecache::varve://{ns}/{name}" for name in "ab"], "wb") as files:
+        for file in files:
+            file.write(b"whole")
+    assert [client.read(f"{ns}/{name}") for name in "ab"] == [b"whole", b"whole"]
+
+
+@pytest.mark.filterwarnings("ignore:.*was not published")
+@pytest.mark.parametrize("leave", [lambda file: half(file), lambda file: json.dump(1, file)], ids=["open", "dropped"])
+def test_a_transaction_with_a_file_that_was_not_closed_commits_nothing(client, ns, leave):
+    fs, held = fsspec.filesystem("varve"), []
+    with pytest.raises(varve.Invalid, match="was not closed"), fs.transaction:
+        fs.pipe(f"{ns}/whole", b"")
+        held.append(leave(fs.open(f"{ns}/a", "w")))
+    assert (client.namespace(ns).head, client.namespace(ns).transactions) == (0, 0)
