@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -54,12 +55,24 @@ func (v *visit) manifest() error {
 	if err != nil {
 		return err
 	}
+	// A part must not pass for the whole. Under HTTP/1.0, which proxies speak, only its length shows that it is one.
+	var length byteCount
+	if err := cited.WriteManifest(&length, v.citedFiles()); err != nil {
+		return err
+	}
 	v.attach(v.Ref+".manifest", "")
+	v.w.Header().Set("Content-Length", strconv.FormatInt(int64(length), 10))
 	if cited.WriteManifest(patient.Writer(v.w), v.citedFiles()) != nil {
-		// A part must not pass for the whole.
 		panic(http.ErrAbortHandler)
 	}
 	return nil
+}
+
+type byteCount int64
+
+func (c *byteCount) Write(data []byte) (int, error) {
+	*c += byteCount(len(data))
+	return len(data), nil
 }
 
 func (v *visit) findSnapshot() (*cite.Citation, error) {
