@@ -46,3 +46,9 @@ func (g *Gateway) ListUploads(ctx context.Context, name, transaction string, lis
 	answer, err := g.askByName(ctx, name, &pb.Query{Ref: transaction, Op: &pb.Query_ListUploads{ListUploads: list}})
 	return answer.GetObjects(), err
 }
+
+// FindCall returns the record of a call that has kept its reply, or nil if no attempt at it has succeeded.
+func (g *Gateway) FindCall(ctx context.Context, name string, call []byte) (*pb.Key, error) {
+	answer, err := g.askByName(ctx, name, &pb.Query{Op: &pb.Query_FindCall{FindCall: &pb.FindCall{Call: call}}})
+	return answer.GetCall(), err
+}

@@ -59,6 +59,8 @@ type Destination struct {
 	Hold bool
 	// Call, if set, is the same in every attempt at one write, which is then applied once.
 	Call []byte
+	// Attempt says more of this one. It may be filled in until the commit.
+	Attempt *pb.Attempt
 }
 
 // Publish is one commit in the making: its changes are added, its bytes go to the stores as they
@@ -219,7 +221,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	piece.Call = p.to.Call
+	piece.Call, piece.Attempt = p.to.Call, p.to.Attempt
 	if p.upload != nil {
 		p.upload.dropIntake()
 	}

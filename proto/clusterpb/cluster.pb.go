@@ -665,9 +665,11 @@ type Namespace struct {
 	// Its voters, as its leader last reported them. It follows from `replica_set`.
 	Replicas []uint64 `protobuf:"fixed64,5,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// Set once the namespace is deleted.
-	Tombstone     *Tombstone  `protobuf:"bytes,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	Epoch         uint64      `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ReplicaSet    *ReplicaSet `protobuf:"bytes,8,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
+	Tombstone  *Tombstone  `protobuf:"bytes,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Epoch      uint64      `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ReplicaSet *ReplicaSet `protobuf:"bytes,8,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
+	// An earlier namespace had its name, or may have had. It never changes.
+	Successor     bool `protobuf:"varint,205,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +758,13 @@ func (x *Namespace) GetReplicaSet() *ReplicaSet {
 		return x.ReplicaSet
 	}
 	return nil
+}
+
+func (x *Namespace) GetSuccessor() bool {
+	if x != nil {
+		return x.Successor
+	}
+	return false
 }
 
 // ReplicaSet says where a group's replicas are, and where they are going.
@@ -1791,11 +1800,13 @@ func (x *ReplicaChange) GetHome() uint32 {
 }
 
 type CreateNamespace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Settings      *varvepb.Settings      `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Settings *varvepb.Settings      `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Replicas uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// Unset only in older logs, whose namespaces have given out version IDs as if none were a successor.
+	MarkSuccessor bool `protobuf:"varint,205,opt,name=mark_successor,json=markSuccessor,proto3" json:"mark_successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1856,6 +1867,13 @@ func (x *CreateNamespace) GetReplicas() uint32 {
 		return x.Replicas
 	}
 	return 0
+}
+
+func (x *CreateNamespace) GetMarkSuccessor() bool {
+	if x != nil {
+		return x.MarkSuccessor
+	}
+	return false
 }
 
 type DeleteNamespace struct {
@@ -2025,7 +2043,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xac\x02\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xcb\x02\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2035,7 +2053,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\ttombstone\x18\x06 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12:\n" +
 	"\vreplica_set\x18\b \x01(\v2\x19.varve.cluster.ReplicaSetR\n" +
-	"replicaSet\"\x9e\x01\n" +
+	"replicaSet\x12\x1d\n" +
+	"\tsuccessor\x18\xcd\x01 \x01(\bR\tsuccessor\"\x9e\x01\n" +
 	"\n" +
 	"ReplicaSet\x122\n" +
 	"\breplicas\x18\x01 \x03(\v2\x16.varve.cluster.ReplicaR\breplicas\x12\x1e\n" +
@@ -2144,12 +2163,13 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03act\x18\x04 \x01(\x0e2\x12.varve.cluster.ActR\x03act\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
-	"\x04home\x18\a \x01(\rR\x04home\"\x81\x01\n" +
+	"\x04home\x18\a \x01(\rR\x04home\"\xa9\x01\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\"Y\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\x12&\n" +
+	"\x0emark_successor\x18\xcd\x01 \x01(\bR\rmarkSuccessor\"Y\n" +
 	"\x0fDeleteNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\ttombstone\x18\x02 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\"n\n" +

@@ -672,7 +672,8 @@ type Commit struct {
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	// For a client that has no request IDs, but names each call and keeps the name through its retries. The same changes
 	// under the same name are applied once.
-	Call          []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	Call          []byte   `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +760,13 @@ func (x *Commit) GetSeekFrom() string {
 func (x *Commit) GetCall() []byte {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *Commit) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
 	}
 	return nil
 }
@@ -2237,6 +2245,7 @@ type Query struct {
 	//	*Query_ListUploads
 	//	*Query_ListHeld
 	//	*Query_ListReferences
+	//	*Query_FindCall
 	Op            isQuery_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2457,6 +2466,15 @@ func (x *Query) GetListReferences() *ListReferences {
 	return nil
 }
 
+func (x *Query) GetFindCall() *FindCall {
+	if x != nil {
+		if x, ok := x.Op.(*Query_FindCall); ok {
+			return x.FindCall
+		}
+	}
+	return nil
+}
+
 type isQuery_Op interface {
 	isQuery_Op()
 }
@@ -2537,6 +2555,10 @@ type Query_ListReferences struct {
 	ListReferences *ListReferences `protobuf:"bytes,65,opt,name=list_references,json=listReferences,proto3,oneof"`
 }
 
+type Query_FindCall struct {
+	FindCall *FindCall `protobuf:"bytes,205,opt,name=find_call,json=findCall,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -2574,6 +2596,8 @@ func (*Query_ListUploads) isQuery_Op() {}
 func (*Query_ListHeld) isQuery_Op() {}
 
 func (*Query_ListReferences) isQuery_Op() {}
+
+func (*Query_FindCall) isQuery_Op() {}
 
 // ListHeld asks for a page of the packs that have a shard on a node. Even a replica in recovery answers it.
 type ListHeld struct {
@@ -4422,8 +4446,10 @@ type Answer struct {
 	Weak         *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
 	Held         *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
-	Voters        []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	References    *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
+	Voters     []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	References *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
+	// Unset if the call has not succeeded.
+	Call          *Key `protobuf:"bytes,205,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4643,6 +4669,13 @@ func (x *Answer) GetVoters() []uint64 {
 func (x *Answer) GetReferences() *References {
 	if x != nil {
 		return x.References
+	}
+	return nil
+}
+
+func (x *Answer) GetCall() *Key {
+	if x != nil {
+		return x.Call
 	}
 	return nil
 }
@@ -4956,6 +4989,51 @@ func (x *Counted) GetSchemes() []*varvepb.Scheme {
 	return nil
 }
 
+// FindCall asks after a call that goes by its name alone.
+type FindCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Call          []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindCall) Reset() {
+	*x = FindCall{}
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindCall) ProtoMessage() {}
+
+func (x *FindCall) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
+func (*FindCall) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *FindCall) GetCall() []byte {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 type Fallbacks_Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4969,7 +5047,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4981,7 +5059,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5060,7 +5138,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xc4\x02\n" +
+	"\x02op\"\xf9\x02\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -5071,7 +5149,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\vtransaction\x18\b \x01(\tR\vtransaction\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x13\n" +
-	"\x04call\x18\x9b\x01 \x01(\fR\x04callJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x123\n" +
+	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattemptJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
@@ -5170,7 +5249,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xef\b\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xaa\t\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -5193,7 +5272,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"list_parts\x18\x1f \x01(\v2\x1a.varve.namespace.ListPartsH\x00R\tlistParts\x12A\n" +
 	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploads\x128\n" +
 	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeld\x12J\n" +
-	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferencesB\x04\n" +
+	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferences\x129\n" +
+	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCallB\x04\n" +
 	"\x02op\"V\n" +
 	"\bListHeld\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
@@ -5364,7 +5444,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xea\t\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x95\n" +
+	"\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -5400,7 +5481,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06voters\x18, \x03(\x06R\x06voters\x12;\n" +
 	"\n" +
 	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
-	"references\"\xb5\x02\n" +
+	"references\x12)\n" +
+	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\"\xb5\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5436,7 +5518,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\fleast_margin\x18\x18 \x01(\x11H\x00R\vleastMargin\x88\x01\x01\x12%\n" +
 	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
 	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemesB\x0f\n" +
-	"\r_least_marginJ\x04\b\x03\x10\x04*@\n" +
+	"\r_least_marginJ\x04\b\x03\x10\x04\"\x1e\n" +
+	"\bFindCall\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\fR\x04call*@\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_WAIT\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x11\n" +
@@ -5455,7 +5539,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -5516,52 +5600,55 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Answer)(nil),                           // 56: varve.namespace.Answer
 	(*Located)(nil),                          // 57: varve.namespace.Located
 	(*Counted)(nil),                          // 58: varve.namespace.Counted
-	(*Fallbacks_Found)(nil),                  // 59: varve.namespace.Fallbacks.Found
-	nil,                                      // 60: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 61: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 62: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 63: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 64: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 65: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 66: varve.v1.Error
-	(Transaction_Kind)(0),                    // 67: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 68: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 69: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 70: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 71: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 72: varve.block.Block
-	(*Object)(nil),                           // 73: varve.namespace.Object
-	(Reuse)(0),                               // 74: varve.namespace.Reuse
-	(*Store)(nil),                            // 75: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 76: varve.v1.Outcome
-	(*Lease)(nil),                            // 77: varve.namespace.Lease
-	(*Header)(nil),                           // 78: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 79: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 80: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 81: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 82: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 83: varve.namespace.ListUploads
-	(Detail)(0),                              // 84: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 85: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 86: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 87: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 88: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 89: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 90: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 91: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 92: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 93: varve.namespace.Listing
-	(*varvepb.File)(nil),                     // 94: varve.v1.File
+	(*FindCall)(nil),                         // 59: varve.namespace.FindCall
+	(*Fallbacks_Found)(nil),                  // 60: varve.namespace.Fallbacks.Found
+	nil,                                      // 61: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 62: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 63: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 64: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 65: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 66: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 67: varve.v1.Error
+	(*Attempt)(nil),                          // 68: varve.namespace.Attempt
+	(Transaction_Kind)(0),                    // 69: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 70: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 71: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 72: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 73: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 74: varve.block.Block
+	(*Object)(nil),                           // 75: varve.namespace.Object
+	(Reuse)(0),                               // 76: varve.namespace.Reuse
+	(*Store)(nil),                            // 77: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 78: varve.v1.Outcome
+	(*Lease)(nil),                            // 79: varve.namespace.Lease
+	(*Header)(nil),                           // 80: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 81: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 82: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 83: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 84: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 85: varve.namespace.ListUploads
+	(Detail)(0),                              // 86: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 87: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 88: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 89: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 90: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 91: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 92: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 93: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 94: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 95: varve.namespace.Listing
+	(*Key)(nil),                              // 96: varve.namespace.Key
+	(*varvepb.File)(nil),                     // 97: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	62,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	63,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	23,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	24,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
 	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	20,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
 	21,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
 	22,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	63,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	64,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
 	9,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
@@ -5580,116 +5667,119 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	17,  // 23: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
 	5,   // 24: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
 	19,  // 25: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	64,  // 26: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	65,  // 27: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	66,  // 28: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	64,  // 29: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 30: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	67,  // 31: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	68,  // 32: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	65,  // 33: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	66,  // 34: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	64,  // 35: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	69,  // 36: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	13,  // 37: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	69,  // 38: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	70,  // 39: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	70,  // 40: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	51,  // 41: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	71,  // 42: varve.namespace.Change.change:type_name -> varve.v1.Change
-	72,  // 43: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	73,  // 44: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	74,  // 45: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	75,  // 46: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	66,  // 47: varve.namespace.Result.error:type_name -> varve.v1.Error
-	76,  // 48: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	28,  // 49: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	27,  // 50: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	77,  // 51: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	78,  // 52: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	27,  // 53: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	79,  // 54: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	32,  // 55: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	33,  // 56: varve.namespace.Query.list:type_name -> varve.namespace.List
-	53,  // 57: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	54,  // 58: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	55,  // 59: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	34,  // 60: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	35,  // 61: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	36,  // 62: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	39,  // 63: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	40,  // 64: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	41,  // 65: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	47,  // 66: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	50,  // 67: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	80,  // 68: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	81,  // 69: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	82,  // 70: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	83,  // 71: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	30,  // 72: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	37,  // 73: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	64,  // 74: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	84,  // 75: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	72,  // 76: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 77: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	19,  // 78: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	62,  // 79: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	69,  // 80: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	64,  // 81: varve.namespace.References.packs:type_name -> varve.block.Pack
-	19,  // 82: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	69,  // 83: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	69,  // 84: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	45,  // 85: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	43,  // 86: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	59,  // 87: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	64,  // 88: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	63,  // 89: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	69,  // 90: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	79,  // 91: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	43,  // 92: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	63,  // 93: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	69,  // 94: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	69,  // 95: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	63,  // 96: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	49,  // 97: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	60,  // 98: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	64,  // 99: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	61,  // 100: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	51,  // 101: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	75,  // 102: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	66,  // 103: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	57,  // 104: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	85,  // 105: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	86,  // 106: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	87,  // 107: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	58,  // 108: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	88,  // 109: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	89,  // 110: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	90,  // 111: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 112: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	42,  // 113: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	91,  // 114: varve.namespace.Answer.places:type_name -> varve.block.Place
-	48,  // 115: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	52,  // 116: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	92,  // 117: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	46,  // 118: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	93,  // 119: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	44,  // 120: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	31,  // 121: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	38,  // 122: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	94,  // 123: varve.namespace.Located.file:type_name -> varve.v1.File
-	91,  // 124: varve.namespace.Located.places:type_name -> varve.block.Place
-	73,  // 125: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	72,  // 126: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	79,  // 127: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	63,  // 128: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	79,  // 129: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	91,  // 130: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	65,  // 26: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	66,  // 27: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	67,  // 28: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	68,  // 29: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	65,  // 30: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 31: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	69,  // 32: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	70,  // 33: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	66,  // 34: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	67,  // 35: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	65,  // 36: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	71,  // 37: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	13,  // 38: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	71,  // 39: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	72,  // 40: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	72,  // 41: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	51,  // 42: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	73,  // 43: varve.namespace.Change.change:type_name -> varve.v1.Change
+	74,  // 44: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	75,  // 45: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	76,  // 46: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	77,  // 47: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	67,  // 48: varve.namespace.Result.error:type_name -> varve.v1.Error
+	78,  // 49: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	28,  // 50: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	27,  // 51: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	79,  // 52: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	80,  // 53: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	27,  // 54: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	81,  // 55: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	32,  // 56: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	33,  // 57: varve.namespace.Query.list:type_name -> varve.namespace.List
+	53,  // 58: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	54,  // 59: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	55,  // 60: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	34,  // 61: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	35,  // 62: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	36,  // 63: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	39,  // 64: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	40,  // 65: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	41,  // 66: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	47,  // 67: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	50,  // 68: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	82,  // 69: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	83,  // 70: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	84,  // 71: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	85,  // 72: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	30,  // 73: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	37,  // 74: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	59,  // 75: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	65,  // 76: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	86,  // 77: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	74,  // 78: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 79: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	19,  // 80: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	63,  // 81: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	71,  // 82: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	65,  // 83: varve.namespace.References.packs:type_name -> varve.block.Pack
+	19,  // 84: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	71,  // 85: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	71,  // 86: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	45,  // 87: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	43,  // 88: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	60,  // 89: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	65,  // 90: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	64,  // 91: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	71,  // 92: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	81,  // 93: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	43,  // 94: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	64,  // 95: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	71,  // 96: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	71,  // 97: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	64,  // 98: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	49,  // 99: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	61,  // 100: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	65,  // 101: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	62,  // 102: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	51,  // 103: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	77,  // 104: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	67,  // 105: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	57,  // 106: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	87,  // 107: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	88,  // 108: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	89,  // 109: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	58,  // 110: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	90,  // 111: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	91,  // 112: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	92,  // 113: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 114: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	42,  // 115: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	93,  // 116: varve.namespace.Answer.places:type_name -> varve.block.Place
+	48,  // 117: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	52,  // 118: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	94,  // 119: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	46,  // 120: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	95,  // 121: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	44,  // 122: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	31,  // 123: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	38,  // 124: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	96,  // 125: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	97,  // 126: varve.namespace.Located.file:type_name -> varve.v1.File
+	93,  // 127: varve.namespace.Located.places:type_name -> varve.block.Place
+	75,  // 128: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	74,  // 129: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	81,  // 130: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	64,  // 131: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	81,  // 132: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	93,  // 133: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	134, // [134:134] is the sub-list for method output_type
+	134, // [134:134] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -5744,6 +5834,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListUploads)(nil),
 		(*Query_ListHeld)(nil),
 		(*Query_ListReferences)(nil),
+		(*Query_FindCall)(nil),
 	}
 	file_namespacepb_commands_proto_msgTypes[39].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[56].OneofWrappers = []any{}
@@ -5753,7 +5844,7 @@ func file_namespacepb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1792,7 +1792,8 @@ type Transaction struct {
 	// The upload that a spill's commit completes.
 	Completes *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
 	// The call that a spill's commit serves.
-	Call          []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	Call          []byte   `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	Attempt       *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,6 +1978,13 @@ func (x *Transaction) GetCompletes() *Object {
 func (x *Transaction) GetCall() []byte {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *Transaction) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
 	}
 	return nil
 }
@@ -2507,9 +2515,11 @@ func (x *Outcomes) GetResults() [][]byte {
 
 // Key is what a caller's idempotency key has done.
 type Key struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint   []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// For a call: the attempt that succeeded.
+	Attempt       *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2556,6 +2566,69 @@ func (x *Key) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Key) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+// Attempt is what tells one attempt at a call from another.
+type Attempt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What its writer will answer, if its changes depend on what it found. A repeat may find something else, so such a call
+	// goes by its name alone, and is answered with this.
+	Reply []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	// It is no retry, and other writers may have the same names for their calls. So it does not repeat another such attempt.
+	First         bool `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attempt) Reset() {
+	*x = Attempt{}
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attempt) ProtoMessage() {}
+
+func (x *Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
+func (*Attempt) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Attempt) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *Attempt) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
 }
 
 var File_namespacepb_rows_proto protoreflect.FileDescriptor
@@ -2720,7 +2793,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xab\x06\n" +
+	" \x01(\x04R\x0eforTransaction\"\xe0\x06\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2745,7 +2818,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x12\x18\n" +
 	"\awritten\x18x \x01(\x04R\awritten\x125\n" +
 	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\x12\x13\n" +
-	"\x04call\x18\x9b\x01 \x01(\fR\x04call\"9\n" +
+	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x123\n" +
+	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2800,10 +2874,14 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04used\x18\x1f \x01(\bR\x04used\"@\n" +
 	"\bOutcomes\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\fR\brequests\x12\x18\n" +
-	"\aresults\x18\x02 \x03(\fR\aresults\"A\n" +
+	"\aresults\x18\x02 \x03(\fR\aresults\"v\n" +
 	"\x03Key\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversionB6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
+	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
+	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\"5\n" +
+	"\aAttempt\x12\x14\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\bR\x05firstB6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_rows_proto_rawDescOnce sync.Once
@@ -2818,7 +2896,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -2845,46 +2923,49 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Store)(nil),                 // 22: varve.namespace.Store
 	(*Outcomes)(nil),              // 23: varve.namespace.Outcomes
 	(*Key)(nil),                   // 24: varve.namespace.Key
-	(*varvepb.Settings)(nil),      // 25: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 26: varve.block.PackId
-	(*blockpb.Block)(nil),         // 27: varve.block.Block
-	(*Object)(nil),                // 28: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 29: varve.block.Pack
-	(*varvepb.Error)(nil),         // 30: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 31: varve.v1.CommitOptions
-	(*Upload)(nil),                // 32: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 33: varve.v1.Change
-	(*Completion)(nil),            // 34: varve.namespace.Completion
+	(*Attempt)(nil),               // 25: varve.namespace.Attempt
+	(*varvepb.Settings)(nil),      // 26: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 27: varve.block.PackId
+	(*blockpb.Block)(nil),         // 28: varve.block.Block
+	(*Object)(nil),                // 29: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 30: varve.block.Pack
+	(*varvepb.Error)(nil),         // 31: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 32: varve.v1.CommitOptions
+	(*Upload)(nil),                // 33: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 34: varve.v1.Change
+	(*Completion)(nil),            // 35: varve.namespace.Completion
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	25, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	26, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	2,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
-	26, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	27, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
-	28, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
-	26, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	29, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	29, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	27, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	27, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	28, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
+	29, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
+	27, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	30, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	30, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	28, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	11, // 9: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	12, // 10: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	11, // 11: varve.namespace.Pin.version:type_name -> varve.namespace.Version
 	18, // 12: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 13: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
 	19, // 14: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	30, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	31, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	32, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	28, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	33, // 19: varve.namespace.Job.change:type_name -> varve.v1.Change
-	3,  // 20: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	30, // 21: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	34, // 22: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	31, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	32, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	33, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	29, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	25, // 19: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	34, // 20: varve.namespace.Job.change:type_name -> varve.v1.Change
+	3,  // 21: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	31, // 22: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	35, // 23: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	25, // 24: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -2900,7 +2981,7 @@ func file_namespacepb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -31,9 +30,42 @@ func TestTheWritesOfForkedProcessesAreNotTakenForRetries(t *testing.T) {
 			}
 			u.ok("PUT "+path+"-lock", nil, lock(1)...)
 			u.want("PreconditionFailed", "PUT "+path+"-lock", nil, lock(1)...)
-			again := u.do("PUT "+path+"-lock", nil, lock(2)...)
-			knownbug.Expect(u.t, "s3-repeated-put", again.status == http.StatusPreconditionFailed, "an SDK whose IDs may be another process's has its retry refused because of itself")
+			// This may be the winner's retry or a loser's, so neither 200 nor 412 is sure to be true.
+			u.want("InternalError", "PUT "+path+"-lock", nil, lock(2)...)
 		}
 	}
 	inBuckets(t, map[string]func(user, *harness.Cluster){"cpp": from("cpp"), "rust": from("rust")})
+}
+
+func TestARetryThatMayBeAForkedProcessesIsNeitherAppliedAgainNorDropped(t *testing.T) {
+	t.Parallel()
+	inBuckets(t, map[string]func(user, *harness.Cluster){"retries": func(u user, c *harness.Cluster) {
+		_, inTransaction := begin(u, c, "retries", 0)
+		u.ok("PUT /retries/source", []byte("copied"))
+		for _, path := range []string{"/retries/a", inTransaction + "/b"} {
+			for id, write := range map[string]func(user, []string) answer{
+				"put": func(u user, h []string) answer { return u.do("PUT "+path, []byte("mine"), h...) },
+				"copy": func(u user, h []string) answer {
+					return u.do("PUT "+path, nil, append(h, "X-Amz-Copy-Source", "/retries/source")...)
+				},
+				"delete": func(u user, h []string) answer { return u.do("DELETE "+path, nil, h...) },
+			} {
+				// Either attempt may be the first to arrive.
+				for _, attempts := range [][]string{{"attempt=1", "ttl=20270105T120000Z; attempt=2; max=3"}, {"attempt=2; max=3", "attempt=1"}} {
+					attempt := func(i int) answer {
+						return write(u, []string{"User-Agent", "aws-sdk-cpp/1.11.920", "Amz-Sdk-Invocation-Id", id + attempts[0], "Amz-Sdk-Request", attempts[i]})
+					}
+					u.ok("PUT "+path, nil)
+					first, before := attempt(0), head(t, c, "retries")
+					if again := attempt(1); first.status/100 != 2 || again.status != first.status || head(t, c, "retries") != before {
+						u.t.Errorf("%s of %s, %q: got %v, and then %v in %q", id, path, attempts, first, again, again.version())
+					}
+					u.ok("PUT "+path, []byte("another's"))
+					if again, got := attempt(1), u.do("GET "+path, nil); again.code() != "InternalError" || string(got.body) != "another's" {
+						u.t.Errorf("%s of %s, %q: after another's write it got %v, and left %v", id, path, attempts, again, got)
+					}
+				}
+			}
+		}
+	}})
 }

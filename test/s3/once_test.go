@@ -31,7 +31,8 @@ func TestRequestsThatRaceOrAreRepeatedUndoNothing(t *testing.T) {
 	inBuckets(t, map[string]func(user, *harness.Cluster){
 		"twice": anUploadIsCompletedOnce, "either": anUploadIsCompletedOrAborted, "repeated": aRepeatedCompletionGetsItsOwnAnswer,
 		"touched": aCopyOntoItselfUndoesNoWrite, "locks": aConditionalPutIsNotRefusedBecauseOfItself, "no-bucket": anUploadIsNoBucket,
-		"plain": aRepeatedWriteUndoesNoOther, "shared": requestsThatShareAnIDAreNotTakenForEachOther, "moved-on": aRetryThatFindsOtherObjectsIsNotRecognised,
+		"plain": aRepeatedWriteUndoesNoOther, "shared": requestsThatShareAnIDAreNotTakenForEachOther, "moved-on": aRetryThatFindsOtherObjectsGetsTheFirstAnswer,
+		"nameless": aRepeatThatNamesNoCallIsAppliedAgain,
 	})
 }
 
@@ -190,18 +191,60 @@ func requestsThatShareAnIDAreNotTakenForEachOther(u user, c *harness.Cluster) {
 }
 
 // These work their changes out from what is there, so that a retry's are not the first attempt's.
-func aRetryThatFindsOtherObjectsIsNotRecognised(u user, _ *harness.Cluster) {
-	var versions []string
-	for attempt := range 2 {
-		u.ok("PUT /moved-on/source", fmt.Append(nil, attempt))
-		versions = append(versions, u.ok("PUT /moved-on/a", nil, asAttempt("copy", attempt+1, "X-Amz-Copy-Source", "/moved-on/source")...).version())
+func aRetryThatFindsOtherObjectsGetsTheFirstAnswer(u user, c *harness.Cluster) {
+	_, inTransaction := begin(u, c, "moved-on", 0)
+	u.ok("PUT /moved-on-source", nil)
+	for _, folder := range []string{"/moved-on/", inTransaction + "/t-"} {
+		for _, source := range []string{folder + "source", "/moved-on-source/a"} {
+			upload, _ := u.beginUpload(folder + "a")
+			for _, target := range []string{folder + "a", upload + "&partNumber=1"} {
+				copying := func(attempt int) string {
+					a := u.ok("PUT "+target, nil, asAttempt("copy", attempt, "X-Amz-Copy-Source", source)...)
+					return fmt.Sprint(a.version(), a.header.Get("X-Amz-Copy-Source-Version-Id"), a.text("ETag"))
+				}
+				u.ok("PUT "+source, []byte("copied"))
+				first := copying(1)
+				u.ok("PUT "+folder+"a", []byte("another's"))
+				for i, change := range []string{"PUT ", "DELETE "} {
+					u.ok(change+source, nil)
+					if again, got := copying(i+2), u.ok("GET "+folder+"a", nil); again != first || string(got.body) != "another's" {
+						u.t.Errorf("a copy to %s got %s, and after a %s%s got %s and left %v", target, first, change, source, again, got)
+					}
+				}
+			}
+			u.want("NoSuchKey", "PUT "+folder+"b", nil, asAttempt("copy", 2, "X-Amz-Copy-Source", source)...)
+			u.ok("DELETE "+upload, nil)
+		}
+
+		etag := u.ok("PUT "+folder+"a", []byte("mine")).header.Get("Etag")
+		first := u.ok("DELETE "+folder+"a", nil, asAttempt("delete", 1, "If-Match", etag)...)
+		for _, data := range []string{"mine", "another's"} {
+			u.ok("PUT "+folder+"a", []byte(data))
+			if again := u.ok("DELETE "+folder+"a", nil, asAttempt("delete", 2, "If-Match", etag)...); again.version() != first.version() {
+				u.t.Errorf("a delete made %q, and then %q", first.version(), again.version())
+			}
+			u.ok("GET "+folder+"a", nil)
+		}
+		u.want("PreconditionFailed", "DELETE "+folder+"a", nil, asAttempt("late", 2, "If-Match", etag)...)
+
+		// Of these the first is deleted and the second refused. By the retry it would be the other way round.
+		bucket, prefix, _ := strings.Cut(folder[1:], "/")
+		both := fmt.Appendf(nil, "<Delete><Object><Key>%[1]sx</Key><ETag>%[2]s</ETag></Object><Object><Key>%[1]sy</Key><ETag>%[2]s</ETag></Object></Delete>", prefix, etag)
+		var answers []string
+		for attempt, keys := range [][]string{{"x", "y"}, {"y", "x"}} {
+			u.ok("PUT "+folder+keys[0], []byte("mine"))
+			u.ok("PUT "+folder+keys[1], []byte("another's"))
+			answers = append(answers, string(u.ok("POST /"+bucket+"?delete", both, asAttempt("both", attempt+1)...).body))
+		}
+		if u.ok("GET "+folder+"y", nil); answers[0] != answers[1] {
+			u.t.Errorf("a delete of two keys got %q", answers)
+		}
 	}
-	knownbug.Expect(u.t, "s3-repeated-put", versions[0] != versions[1], "the retry of a copy whose source has changed makes a second version")
-	etag := u.ok("HEAD /moved-on/a", nil).header.Get("Etag")
-	u.ok("DELETE /moved-on/a", nil, asAttempt("delete", 1, "If-Match", etag)...)
-	u.ok("PUT /moved-on/a", []byte("another's"))
-	again := u.do("DELETE /moved-on/a", nil, asAttempt("delete", 2, "If-Match", etag)...)
-	knownbug.Expect(u.t, "s3-repeated-put", again.status == http.StatusPreconditionFailed, "the retry of a conditional delete is refused once the key has been written again")
+}
+
+func aRepeatThatNamesNoCallIsAppliedAgain(u user, _ *harness.Cluster) {
+	first, again := u.ok("PUT /nameless/a", nil), u.ok("PUT /nameless/a", nil)
+	knownbug.Expect(u.t, "s3-repeated-put", first.version() != again.version(), "the retry of a client that sends no ID makes a second version")
 }
 
 func anUploadIsNoBucket(u user, _ *harness.Cluster) {

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
+	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +21,8 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
+
+const headerSourceVersionID = headerCopySource + "-Version-Id"
 
 // source is what a copy reads.
 type source struct {
@@ -49,7 +54,7 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 	if r.checkRead(s.Download, copySourcePrefix) != nil {
 		return nil, s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	}
-	r.setVersionID("X-Amz-Copy-Source-Version-Id", s.File.Version)
+	r.setVersionID(headerSourceVersionID, s.File.Version)
 	return s, nil
 }
 
@@ -84,21 +89,47 @@ func (r *request) stream(s *source, part gateway.Range, algorithm string, write 
 	return err
 }
 
-// copyObject moves no bytes within a namespace, unless it is asked for another checksum.
-func (r *request) copyObject() error {
-	s, err := r.findSource(pb.Detail_DETAIL_BLOCKS)
+// copyOnce answers with a document of that name. A repeat gets the first answer, whatever has become of the source.
+func (r *request) copyOnce(name string, write func() (*pb.Object, error)) error {
+	asked := r.Header.Clone()
+	maps.DeleteFunc(asked, func(name string, _ []string) bool {
+		return !strings.HasPrefix(name, headerCopySource) && !strings.HasPrefix(name, metadataPrefix) && !strings.HasPrefix(name, checksumPrefix) &&
+			name != "X-Amz-Metadata-Directive" && name != "Content-Type" && !slices.Contains(keptHeaders(), name)
+	})
+	r.asked = fmt.Sprintf("copy %q %q %q", r.key, r.query.Get("partNumber"), asked)
+	r.keep = func(o *pb.Object) []byte {
+		return []byte(strings.Join([]string{o.Etag, o.ChecksumAlgorithm, o.Checksum, r.w.Header().Get(headerSourceVersionID)}, " "))
+	}
+	o, err := write()
+	earlier, err := r.findEarlier(err)
 	if err != nil {
 		return err
+	}
+	if kept := strings.Split(string(earlier.GetAttempt().GetReply()), " "); len(kept) == 4 {
+		o = &pb.Object{Etag: kept[0], ChecksumAlgorithm: kept[1], Checksum: kept[2]}
+		if r.w.Header().Del(headerSourceVersionID); kept[3] != "" {
+			r.w.Header().Set(headerSourceVersionID, kept[3])
+		}
+		r.setVersionID(headerVersionID, earlier.Version)
+	}
+	return r.replyCopied(name, o)
+}
+
+// copyObject moves no bytes within a namespace, unless it is asked for another checksum.
+func (r *request) copyObject() (*pb.Object, error) {
+	s, err := r.findSource(pb.Detail_DETAIL_BLOCKS)
+	if err != nil {
+		return nil, err
 	}
 	put, o := &varvepb.Put{ContentType: s.File.ContentType, Metadata: s.File.Metadata}, &pb.Object{Headers: s.Object().Headers}
 	algorithm := strings.ToUpper(cmp.Or(r.Header.Get(checksumPrefix+"Algorithm"), s.Object().ChecksumAlgorithm))
 	sameSums := algorithm == s.Object().ChecksumAlgorithm
 	if r.Header.Get("X-Amz-Metadata-Directive") == "REPLACE" {
 		if put, o, err = r.attributes(); err != nil {
-			return err
+			return nil, err
 		}
 	} else if s.location == r.location && s.versionID == "" && sameSums {
-		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+		return nil, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	change := newPut(r.key, put, o)
 	if s.location == r.location && s.versionID == "" {
@@ -115,10 +146,7 @@ func (r *request) copyObject() error {
 	} else {
 		err = r.stream(s, gateway.Range{Length: math.MaxUint64}, algorithm, func(b *body) error { return r.writeObject(change, b) })
 	}
-	if err != nil {
-		return err
-	}
-	return r.replyCopied("CopyObjectResult", o)
+	return o, err
 }
 
 func (r *request) replyCopied(name string, o *pb.Object) error {

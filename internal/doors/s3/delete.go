@@ -2,7 +2,10 @@ package s3
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/xml"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -53,7 +56,7 @@ func (r *request) deleteObject() error {
 		Key: r.key, VersionId: r.query.Get("versionId"),
 		ETag: r.Header.Get("If-Match"), LastModifiedTime: r.Header.Get("X-Amz-If-Match-Last-Modified-Time"), Size: r.Header.Get("X-Amz-If-Match-Size"),
 	}
-	version, err := r.deleteAll([]*deletion{d})
+	version, err := r.deleteOnce([]*deletion{d})
 	if version != 0 {
 		r.setVersionID(headerVersionID, version)
 		r.w.Header().Set("X-Amz-Delete-Marker", "true")
@@ -83,7 +86,7 @@ func (r *request) deleteObjects() error {
 		return err
 	}
 	defer release()
-	version, err := r.deleteAll(asked.Deletions)
+	version, err := r.deleteOnce(asked.Deletions)
 	if err != nil {
 		return err
 	}
@@ -101,6 +104,43 @@ func (r *request) deleteObjects() error {
 		}
 	}
 	return r.reply(result)
+}
+
+func (d *deletion) conditional() bool { return d.VersionId+d.ETag+d.LastModifiedTime+d.Size != "" }
+
+// deleteOnce gives a repeat the first answer, although the conditions have been held against other objects by then.
+func (r *request) deleteOnce(deletions []*deletion) (version uint64, err error) {
+	if !slices.ContainsFunc(deletions, (*deletion).conditional) {
+		return r.deleteAll(deletions)
+	}
+	asked := sha256.New()
+	for _, d := range deletions {
+		_, _ = fmt.Fprintf(asked, "%q %q %q %q %q", d.Key, d.VersionId, d.ETag, d.LastModifiedTime, d.Size) // A hash takes all.
+	}
+	// The reply has a byte for each deletion: its refusal's place here.
+	refusals := []error{nil, errHistory(), s3err.GetAPIError(s3err.ErrPreconditionFailed)}
+	r.asked, r.keep = fmt.Sprintf("delete %x", asked.Sum(nil)), func(*pb.Object) (reply []byte) {
+		for _, d := range deletions {
+			reply = append(reply, byte(slices.IndexFunc(refusals, func(refusal error) bool { return errors.Is(d.refusal, refusal) })))
+		}
+		return reply
+	}
+	version, err = r.deleteAll(deletions)
+	var refused error
+	for _, d := range deletions {
+		refused = cmp.Or(refused, d.refusal)
+	}
+	earlier, failure := r.findEarlier(cmp.Or(err, refused))
+	if earlier == nil {
+		if err == nil && errors.Is(failure, refused) {
+			failure = nil // It is only that key's.
+		}
+		return version, failure
+	}
+	for i, place := range earlier.Attempt.Reply {
+		deletions[i].refusal = refusals[place]
+	}
+	return earlier.Version, nil
 }
 
 // deleteAll makes one commit of the deletions that are not refused. It makes no version if there was nothing to delete.
@@ -132,7 +172,7 @@ func (r *request) planDeletion(d *deletion, all []*deletion) (*pb.Change, error)
 	if namespace.CheckKey(d.Key) != nil {
 		return nil, nil // No object has that key.
 	}
-	gone := &varvepb.Delete{MissingOk: *d == deletion{Key: d.Key}}
+	gone := &varvepb.Delete{MissingOk: !d.conditional()}
 	change := &pb.Change{Change: &varvepb.Change{Path: d.Key, Op: &varvepb.Change_Delete{Delete: gone}}, Object: &pb.Object{}}
 	if gone.MissingOk {
 		return change, nil

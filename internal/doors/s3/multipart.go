@@ -107,10 +107,7 @@ func (r *request) uploadPart() error {
 		return r.explainUpload(err)
 	}
 	if r.Header[headerCopySource] != nil {
-		if err := r.copyPart(algorithm, write); err != nil {
-			return err
-		}
-		return r.replyCopied("CopyPartResult", o)
+		return r.copyOnce("CopyPartResult", func() (*pb.Object, error) { return o, r.copyPart(algorithm, write) })
 	}
 	b, err := r.openBody(algorithm)
 	if err == nil {

@@ -1,8 +1,6 @@
 package s3
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"math"
 	"net/http"
 	"strings"
@@ -20,7 +18,6 @@ import (
 
 const (
 	headerCopySource = "X-Amz-Copy-Source"
-	headerInvocation = "Amz-Sdk-Invocation-Id"
 	storageClass     = "STANDARD"
 )
 
@@ -31,7 +28,8 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 	if b != nil {
 		size = b.size
 	}
-	p, err := r.gateway.Begin(r.ctx, gateway.Destination{Namespace: r.namespace, Transaction: transaction, Call: r.call(changes[0])}, size)
+	to := gateway.Destination{Namespace: r.namespace, Transaction: transaction, Call: r.call(changes[0].Object), Attempt: r.attempt()}
+	p, err := r.gateway.Begin(r.ctx, to, size)
 	if err != nil {
 		return 0, err
 	}
@@ -53,8 +51,13 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 	if err := r.caller.May(r.ctx, access.Write, r.namespace); err != nil {
 		return 0, err
 	}
-	outcome, err := p.Commit(nil)
-	return outcome.GetVersion(), err
+	if to.Attempt != nil && r.keep != nil {
+		to.Attempt.Reply = r.keep(changes[0].Object)
+	}
+	if r.outcome, err = p.Commit(nil); r.outcome.GetReplayed() && r.sharesIDs() {
+		return r.checkStanding(changes)
+	}
+	return r.outcome.GetVersion(), err
 }
 
 func newPut(path string, put *varvepb.Put, o *pb.Object) *pb.Change {
@@ -63,7 +66,7 @@ func newPut(path string, put *varvepb.Put, o *pb.Object) *pb.Change {
 
 func (r *request) putObject() error {
 	if r.Header[headerCopySource] != nil {
-		return r.copyObject()
+		return r.copyOnce("CopyObjectResult", r.copyObject)
 	}
 	put, o, err := r.attributes()
 	if err != nil {
@@ -123,34 +126,6 @@ func (r *request) writeObject(change *pb.Change, b *body) error {
 		return overwritten(err)
 	}
 	return errRace()
-}
-
-// invocation is the ID that AWS's SDKs keep through their retries, if it is no other call's. Those for C++, which pyarrow uses, and for
-// Rust draw it from a generator that a forked process inherits. One child's write would be taken for another's retry, and dropped.
-func (r *request) invocation() string {
-	if agent := r.UserAgent(); strings.Contains(agent, "aws-sdk-cpp/") || strings.Contains(agent, "aws-sdk-rust/") {
-		return ""
-	}
-	return r.Header.Get(headerInvocation)
-}
-
-// call is made of the invocation's ID. Without it a write whose reply was lost would be applied
-// again, over whatever came between, or be refused because of itself. The log adds the paths and the contents.
-func (r *request) call(first *pb.Change) []byte {
-	id := r.invocation()
-	if id == "" {
-		return nil
-	}
-	call := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q %q %q", r.caller.Name(), id, r.ref, r.uploadID(),
-		r.Header["If-Match"], r.Header["If-None-Match"], first.GetObject().GetHeaders()))
-	return call[:]
-}
-
-// mayHaveSucceeded reports whether it could be an earlier attempt's own write that makes the request's condition fail.
-func (r *request) mayHaveSucceeded(failure error) bool {
-	attempt, _, _ := strings.Cut(r.Header.Get("Amz-Sdk-Request"), ";")
-	failed := noSuchKey(failure) || translate(failure).StatusCode() == http.StatusPreconditionFailed
-	return failed && r.invocation() != "" && attempt != "attempt=1"
 }
 
 func lostRace(err error) bool {

@@ -23,6 +23,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 type door struct {
@@ -85,6 +87,12 @@ type request struct {
 	signed signature
 	// incoming is the body as it comes off the wire, once that has been opened.
 	incoming *patient.Reader
+	// asked and keep are set for a write whose changes depend on what it finds. The first is all that it asks for. The second
+	// makes the reply that the log keeps for its repeats.
+	asked string
+	keep  func(first *pb.Object) []byte
+	// outcome is set once the log has taken its write, or found it to be a repeat.
+	outcome *varvepb.Outcome
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {

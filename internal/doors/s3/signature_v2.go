@@ -29,6 +29,12 @@ func (r *request) checkOldPresignature() (accessKey string, err error) {
 			return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 		}
 	}
+	// Or it could give up its end as a version, and open an older one. No signature tells that from a URL that was made with both.
+	for name := range r.query {
+		if strings.HasPrefix(name, overridePrefix) && r.query.Has("versionId") {
+			return "", errOldVersionID()
+		}
+	}
 	// Likewise a header from the query could swallow the lines that follow it, up to some that a file's name has brought.
 	for _, values := range r.Header {
 		if slices.ContainsFunc(values, func(value string) bool { return strings.Contains(value, "\n") }) {
@@ -49,6 +55,10 @@ func (r *request) checkOldPresignature() (accessKey string, err error) {
 
 func errOldListing() error {
 	return refusal(http.StatusForbidden, "AccessDenied", `signature version 2 does not cover a listing's parameters; presign it with signature_version="s3v4"`)
+}
+
+func errOldVersionID() error {
+	return refusal(http.StatusForbidden, "AccessDenied", `signature version 2 does not tell a version ID from the end of a response header; presign it with signature_version="s3v4"`)
 }
 
 func (r *request) oldStringToSign(expires string) string {

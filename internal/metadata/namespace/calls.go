@@ -3,6 +3,7 @@ package namespace
 import (
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -11,29 +12,54 @@ import (
 // they did, through that span and the next.
 const callSpanMs = 3600_000
 
+// maxCallReplyBytes has a byte for each change of a piece, and holds an object's sums.
+const maxCallReplyBytes = MaxPieceChanges + 1024
+
 // callKey takes in the changes too, so that a name that is used again for others does not lose them.
-func callKey(span uint64, call, fingerprint []byte) []byte {
-	return numberTextKey(tableCalls, span, digestOf(slices.Concat(fingerprint, call))[:NonceBytes])
+func callKey(span uint64, name, fingerprint []byte) []byte {
+	return numberTextKey(tableCalls, span, digestOf(slices.Concat(fingerprint, name))[:NonceBytes])
 }
 
-// replayCall answers a write whose call has already succeeded, and is nil for any other.
-func (s step) replayCall(call, fingerprint []byte) *pb.Result {
-	if len(call) == 0 {
+// call is a write that has a name. The fingerprint is of its changes.
+type call struct {
+	name, fingerprint []byte
+	attempt           *pb.Attempt
+}
+
+func newCall(name, fingerprint []byte, attempt *pb.Attempt) call {
+	if len(attempt.GetReply()) > 0 {
+		fingerprint = nil
+	}
+	return call{name, fingerprint, attempt}
+}
+
+// find returns the row of an attempt that has succeeded, and that this one repeats, or nil.
+func (c call) find(rows *tables.Reader, h *pb.Header) *pb.Key {
+	if len(c.name) == 0 {
 		return nil
 	}
-	now := s.header.LoggedMs / callSpanMs
+	now := h.LoggedMs / callSpanMs
 	for span := max(now, 1) - 1; span <= now; span++ {
-		if done := (&pb.Key{}); s.rows.Get(callKey(span, call, fingerprint), done) {
-			return replayed(done.Version)
+		done := &pb.Key{}
+		if rows.Get(callKey(span, c.name, c.fingerprint), done) && (!c.attempt.GetFirst() || !done.Attempt.GetFirst()) {
+			return done
 		}
 	}
 	return nil
 }
 
+// replayCall answers a write whose call has already succeeded, and is nil for any other.
+func (s step) replayCall(c call) *pb.Result {
+	if done := c.find(s.rows, s.header); done != nil {
+		return replayed(done.Version)
+	}
+	return nil
+}
+
 // recordCall follows a write that was applied. In a transaction it has no version.
-func (s step) recordCall(call, fingerprint []byte, version uint64) {
-	if len(call) > 0 {
-		s.batch.Put(callKey(s.header.LoggedMs/callSpanMs, call, fingerprint), &pb.Key{Version: version})
+func (s step) recordCall(c call, version uint64) {
+	if len(c.name) > 0 {
+		s.batch.Put(callKey(s.header.LoggedMs/callSpanMs, c.name, c.fingerprint), &pb.Key{Version: version, Attempt: c.attempt})
 	}
 }
 

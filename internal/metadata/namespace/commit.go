@@ -22,7 +22,8 @@ func (s step) commit(commit *pb.Commit) *pb.Result {
 	if commit.Options.GetIdempotencyKey() != "" || len(commit.Call) > 0 {
 		fingerprint = addChanges(nil, commit.Changes)
 	}
-	if decided := cmp.Or(s.replayCall(commit.Call, fingerprint), s.prejudge(commit.Options, fingerprint)); decided != nil {
+	call := newCall(commit.Call, fingerprint, commit.Attempt)
+	if decided := cmp.Or(s.replayCall(call), s.prejudge(commit.Options, fingerprint)); decided != nil {
 		return decided
 	}
 	completed := completedBy(commit.Changes)
@@ -58,7 +59,7 @@ func (s step) commit(commit *pb.Commit) *pb.Result {
 		s.change(path, e.before, e.after, layer{birth: s.header.Head, unixMs: s.unixMs})
 	}
 	s.complete(completed, s.header.Head)
-	s.recordCall(commit.Call, fingerprint, s.header.Head)
+	s.recordCall(call, s.header.Head)
 	return succeeded(s.header.Head)
 }
 

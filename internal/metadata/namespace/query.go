@@ -85,6 +85,8 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.Objects, err = q.watch.listObjects(t, op.ListObjects)
 	case *pb.Query_ListUploads:
 		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
+	case *pb.Query_FindCall:
+		q.answer.Call = call{name: op.FindCall.GetCall()}.find(q.rows, q.header)
 	case *pb.Query_Log:
 		q.answer.Log, err = t.log(op.Log)
 	case *pb.Query_Diff:

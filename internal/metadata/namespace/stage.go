@@ -45,12 +45,12 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 		t.Failure = nil
 		return told
 	}
-	completed, call := completedBy(commit.Changes), commit.Call
+	completed, call := completedBy(commit.Changes), newCall(commit.Call, fingerprint, commit.Attempt)
 	if t.Kind == pb.Transaction_KIND_SPILL {
 		t.Completes, completed = cmp.Or(completed, t.Completes), nil // It is the spill's commit that applies the put.
-		t.Call, call = call, nil
+		t.Call, t.Attempt, call.name = call.name, call.attempt, nil
 	}
-	if replayed := s.replayCall(call, fingerprint); replayed != nil {
+	if replayed := s.replayCall(call); replayed != nil {
 		return replayed
 	}
 	if err := s.checkCompletion(completed); err != nil {
@@ -79,7 +79,7 @@ func (s step) stage(commit *pb.Commit) *pb.Result {
 			s.claim(lease, change)
 		}
 		s.complete(completed, 0)
-		s.recordCall(call, fingerprint, 0)
+		s.recordCall(call, 0)
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
 		addRemovals(t, commit.Changes)

@@ -132,7 +132,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions) *pb.
 // prejudgeTransaction answers a commit that is decided without looking at its intents, and is else nil.
 func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOptions) *pb.Result {
 	t := lease.Transaction
-	result := cmp.Or(s.replayCall(t.Call, fingerprintOf(t)), s.prejudge(options, fingerprintOf(t)))
+	result := cmp.Or(s.replayCall(newCall(t.Call, fingerprintOf(t), t.Attempt)), s.prejudge(options, fingerprintOf(t)))
 	switch ended := s.checkCompletion(t.Completes); {
 	case result != nil:
 	case ended != nil:
@@ -184,7 +184,7 @@ func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
 // publish makes the version. It costs the same however many intents there are.
 func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.CommitOptions) {
 	s.newVersion(options, fingerprintOf(lease.Transaction), l.Changes, false)
-	s.recordCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), s.header.Head)
+	s.recordCall(newCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.header.Head)
 	s.header.Files += uint64(l.Files)
 	s.header.Bytes += uint64(l.Bytes)
 	l.Version, l.UnixMs, l.From = s.header.Head, s.unixMs, ""

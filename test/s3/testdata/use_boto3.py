@@ -111,8 +111,13 @@ def presigned_urls_open_nothing_else():
     shared = s3.put_object(**report, Body=b"shared")["VersionId"]
     s3.put_object(**report, Body=b"private")
 
-    get = sign("get_object", {**report, "VersionId": shared, "ResponseContentDisposition": "attachment; filename=R&D"})
-    assert fetch(get) == b"shared"
+    named = {**report, "VersionId": shared, "ResponseContentDisposition": "attachment; filename=R&D"}
+    assert fetch(boto3.client("s3", config=Config(signature_version="s3v4")).generate_presigned_url("get_object", named)) == b"shared"
+    assert fetch(sign("get_object", {**report, "VersionId": shared})) == b"shared"
+    assert fetch(sign("get_object", {**report, "ResponseContentDisposition": "attachment; filename=R&D"})) == b"private"
+    chosen = sign("get_object", {**report, "ResponseContentDisposition": f"attachment; filename=a&versionId={shared}"})
+    assert fetch(chosen.replace("%26versionId%3D", "&versionId=")) == 403
+    get = sign("get_object", named)
     assert fetch(get.replace(f"versionId={shared}&", "").replace("R%26D", f"R%26D%26versionId%3D{shared}")) in (400, 403)
 
     put = sign("copy_object", {**copy, "CopySource": {**report, "VersionId": shared}})
