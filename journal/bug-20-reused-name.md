@@ -13,12 +13,21 @@
   S3's continuation token holds the ID. Resumed downloads already compared etags.
 - A Go caller's own pages are covered too, since `Page.Next` names the namespace. The console keeps each page's requests to one namespace, and its links to numbered versions and next pages, and its form that pins, carry the ID.
 
-A bare `tiles@v1` that is kept outside such work, in a script or a bookmark, means version 1 of whichever namespace has the name now. Snapshots are for that.
+A bare `tiles@v1` that is kept outside such work, in a script or a bookmark, means version 1 of whichever namespace has the name now, as `tiles` means its newest.
 
-**Still open.** Two things that Varve hands out are such a bare name and number: an S3 version ID, and a Python `pinned` address once it has passed to another process. Both are documented to be `v42`, and are used as refs,
-so to close them takes a new form of ref that holds the ID. That was not tried. `TestAVersionIDOfADeletedBucket…` and `TestAPinnedAddressMeansNoSuccessorInAnotherProcess` mark them as expected failures.
+**What Varve hands out to be kept.** An S3 version ID and a Python `pinned` address were such a bare name and number. An old ID read, copied and even deleted the successor's object.
 
-**The tests.** `TestACallersOwnPagesDoNotGoOnInASuccessor`; `TestALinkToAVersionDoesNotLeadIntoItsNamespacesSuccessor`; `TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName`; `…DoesNotGoOnInIts…Successor` in `internal/node`, `internal/cli` and `test/s3`; `python/tests/test_successors.py`.
+- A numbered ref may now be *bound*: `v42_9223372036854775901`. The gateway checks the ID and takes it off, so every door and client takes such a ref, and no log sees one. It counts as the reader's ID in an outage. `pinned` always gives one.
+- The root marks a namespace whose name has been given before (any, once tombstones have been archived). Its S3 version IDs are bound, and it finds nothing under a bare one. A name's first owner still gives `v42`,
+  so IDs that are stored already keep working, and are safe from every successor that is made from now on. One that was made under format 2.10 has given out bare IDs, and must go on taking them.
+- Listing markers and the console's links held the ID already. An upload's ID has its namespace's random salt.
+
+Two simpler rules were set aside. To begin a successor's versions above its predecessors' breaks P15, that versions are 1, 2, 3, …. To give no name twice breaks P29 and P30, and every tool that makes a bucket anew.
+
+**The root's log and rows change:** `CreateNamespace.mark_successor` and `Namespace.successor` (205). An entry without the first applies as before. An older gateway refuses a bound ref as `invalid`.
+A program that takes the number out of a `pinned` address should use `Address.version`.
+
+**The tests.** `TestAVersionIDOfADeletedBucketFindsNothingInItsSuccessor`; `TestANamespaceIsASuccessorIf…`; `TestACallersOwnPagesDoNotGoOnInASuccessor`; `TestALinkToAVersionDoesNotLeadIntoItsNamespacesSuccessor`; `TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName`; `…DoesNotGoOnInIts…Successor` in `internal/node`, `internal/cli` and `test/s3`; `python/tests/test_successors.py`.
 
 **The cost.** While its group and the root are both without a majority, a namespace that never had a snapshot refuses a numbered read that gives no ID. The node cannot tell that from the case above, and the answer wins.
 The only other way is to give no name again until every old replica has heard of the deletion. Then one dead node would keep a name from being used, which breaks P29 in a far commoner fault.

@@ -13,8 +13,16 @@ taken for each other, even if their IDs are the same. A call that has succeeded 
 **The log, the rows and the wire change:** `Commit` and `Transaction` each have a field 155, and there is a table `z`.
 
 **The fix first dropped writes.** The SDK for C++, which pyarrow uses, draws its IDs from a generator that a forked process inherits. So two children of one parent sent the same IDs, and within a second the very same bytes.
-The second child's PUT or delete was acknowledged and not applied. Nothing tells that from a repeat, so this SDK's ID is now ignored, as is that of the SDK for Rust, whose generator is of the same kind (it was not run).
-Their retries are applied again, as on S3. They are known by `User-Agent`. boto3 takes each ID from the system, and is safe across a fork. `TestTheWritesOfForkedProcessesAreNotTakenForRetries` shows it.
+The second child's PUT or delete was acknowledged and not applied. Nothing tells that from a repeat, so at first this SDK's ID was ignored, as was that of the SDK for Rust, whose generator is of the same kind (it was not run).
+They are known by `User-Agent`. boto3 takes each ID from the system, and is safe across a fork. `TestTheWritesOfForkedProcessesAreNotTakenForRetries` shows it.
 
-**What is left** (`s3-repeated-put`, shown by `moved-on`). A copy whose source has changed, and a conditional delete whose key has, work out other changes in their retry, and are not recognised. The door would have to ask the log
-before it reads, and the row would have to hold the whole reply. A client that sends no ID cannot be helped: its retry is byte for byte a new request. One that uses an ID again for the very same request, within two hours, is taken to be retrying.
+**Their retries now count too.** `amz-sdk-request` numbers the attempts. A first attempt is applied although another first attempt has left the same row. Any other that finds a row may be its own repeat or a sibling's new write,
+and the bytes are the same. So it gets an answer that is true of both: success if it has no condition and the object is already just what it would write, and otherwise 500, "perhaps", with nothing applied.
+That costs availability: such a call fails where it used to overwrite another's write, or be refused falsely. `TestARetryThatMayBeAForkedProcessesIsNeitherAppliedAgainNorDropped` sends the headers by hand.
+
+**Copies and conditional deletes** work their changes out from what they find, so a retry's differed from the first attempt's, or it was refused before it reached the log. Their call is now a digest of the request alone, and its row keeps the reply:
+the copy's sums and source version, or a byte for each key. When the log says "repeat", or the door is about to refuse, it asks for that row and answers from it (`moved-on`; `TestACallThatKeepsItsReply…`).
+That is one more fresh read for each such refusal. **The log, the rows and the wire change again:** `Attempt` is field 205 of `Commit`, `Transaction` and `Key`, and there is a query `FindCall`. Entries without it apply as before.
+
+**What is left** (`s3-repeated-put`, shown by `nameless`). A client that sends no ID cannot be helped: its retry is byte for byte a new request, and to refuse every such write would refuse the client. So is a proxy's copy of a first attempt from the SDKs above.
+One that uses an ID again for the very same request, within two hours, is taken to be retrying.

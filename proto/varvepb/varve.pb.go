@@ -3333,7 +3333,9 @@ type Change struct {
 	Op isChange_Op `protobuf_oneof:"op"`
 	// A condition on `path`, or on each path under it that is changed: its version, or 0 for absent.
 	// It says nothing of the source of a copy or a move.
-	IfVersion     *uint64 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	IfVersion *uint64 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// The same for a put or delete of one file in a transaction or a branch, whose own files have no version: its etag.
+	IfEtag        string `protobuf:"bytes,205,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3430,6 +3432,13 @@ func (x *Change) GetIfVersion() uint64 {
 		return *x.IfVersion
 	}
 	return 0
+}
+
+func (x *Change) GetIfEtag() string {
+	if x != nil {
+		return x.IfEtag
+	}
+	return ""
 }
 
 type isChange_Op interface {
@@ -6352,7 +6361,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bif_empty\x18\x03 \x01(\bR\aifEmpty\"\x19\n" +
-	"\x17DeleteNamespaceResponse\"\x97\x02\n" +
+	"\x17DeleteNamespaceResponse\"\xb1\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12!\n" +
@@ -6361,7 +6370,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\x0e.varve.v1.CopyH\x00R\x04copy\x12-\n" +
 	"\arestore\x18\a \x01(\v2\x11.varve.v1.RestoreH\x00R\arestore\x12\"\n" +
 	"\n" +
-	"if_version\x18\x06 \x01(\x04H\x01R\tifVersion\x88\x01\x01B\x04\n" +
+	"if_version\x18\x06 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12\x18\n" +
+	"\aif_etag\x18\xcd\x01 \x01(\tR\x06ifEtagB\x04\n" +
 	"\x02opB\r\n" +
 	"\v_if_version\"\xda\x01\n" +
 	"\x03Put\x12!\n" +

@@ -1156,6 +1156,7 @@ func (m *Change) CloneVT() *Change {
 	r := new(Change)
 	r.Path = m.Path
 	r.Recursive = m.Recursive
+	r.IfEtag = m.IfEtag
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isChange_Op }).CloneVT()
 	}
@@ -5085,6 +5086,15 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if len(m.IfEtag) > 0 {
+		i -= len(m.IfEtag)
+		copy(dAtA[i:], m.IfEtag)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IfEtag)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.IfVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfVersion))
 		i--
@@ -8696,6 +8706,10 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.IfVersion != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfVersion))
+	}
+	l = len(m.IfEtag)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17101,6 +17115,38 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Op = &Change_Restore{Restore: v}
 			}
+			iNdEx = postIndex
+		case 205:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfEtag", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IfEtag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -147,11 +147,22 @@ def test_a_cache_uploads_no_file_that_is_closed_because_of_an_exception(client, 
     assert client.namespace(ns).head == 0
 
 
-def test_a_cache_uploads_all_of_several_files(client, ns):
-    with fsspec.open_files([f"simplecache::varve://{ns}/{name}" for name in "ab"], "wb") as files:
+@pytest.mark.parametrize("mode", ["wb", "xb"])
+def test_a_cache_uploads_all_of_several_files(client, ns, mode):
+    with fsspec.open_files([f"simplecache::varve://{ns}/{name}" for name in "ab"], mode) as files:
         for file in files:
             file.write(b"whole")
-    assert [client.read(f"{ns}/{name}") for name in "ab"] == [b"whole", b"whole"]
+    assert [client.read(f"{ns}@v1/{name}") for name in "ab"] == [b"whole", b"whole"]
+
+
+@pytest.mark.filterwarnings("ignore:.*was not published")
+def test_a_cache_s_transaction_with_a_file_that_was_not_closed_commits_nothing(client, ns):
+    cache = fsspec.filesystem("simplecache", target_protocol="varve", skip_instance_cache=True)
+    with cache.transaction:
+        half(cache.open(f"{ns}/closed", "wb")).close()
+    with pytest.raises(varve.Invalid, match="did not close"), cache.transaction:
+        half(cache.open(f"{ns}/open", "wb"))
+    assert [file.path for file in client.ls(ns)] == ["closed"]
 
 
 @pytest.mark.filterwarnings("ignore:.*was not published")

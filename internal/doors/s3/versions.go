@@ -120,6 +120,12 @@ func (r *request) listVersions() error {
 	if err != nil {
 		return err
 	}
+	// Its own writes have no versions, so the list would give what they have replaced or deleted as the latest.
+	if branch, err := r.gateway.IsBranch(r.ctx, r.namespace, r.ref); err != nil {
+		return err
+	} else if branch || names.IsTransaction(r.ref) {
+		return notImplemented("listing the versions of a transaction or a branch; list its objects, or the namespace's versions")
+	}
 	from, id := r.followMarker(r.query.Get("key-marker")), r.query.Get("version-id-marker")
 	if id != "" {
 		if from.AfterVersion, err = parseVersionID(id); err != nil {

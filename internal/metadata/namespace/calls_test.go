@@ -40,3 +40,23 @@ func TestACallIsAppliedOnceThoughItSpills(t *testing.T) {
 	}
 	b.wantVersion(b.call("mine", "", put("a", "one")), 1)
 }
+
+func TestACallThatKeepsItsReplyIsAppliedOnceWhateverItsChanges(t *testing.T) {
+	b := newRig(t)
+	attempt := func(into, content string) *pb.Result {
+		command := b.request(three(), put("a", content))
+		commit := command.GetCommit()
+		commit.Call, commit.Transaction, commit.Attempt = []byte("mine"), into, &pb.Attempt{Reply: []byte(content)}
+		return b.apply(command)
+	}
+	for _, content := range []string{"one", "two"} {
+		spill := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_SPILL})
+		b.wantVersion(attempt(spill, content), 0)
+		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: spill}}}), 1)
+	}
+	b.restart()
+	b.wantVersion(attempt("", "three"), 1)
+	if kept := b.ask(&pb.Query{Op: &pb.Query_FindCall{FindCall: &pb.FindCall{Call: []byte("mine")}}}).Call; string(kept.GetAttempt().GetReply()) != "one" {
+		t.Errorf("the call has left %v", kept)
+	}
+}

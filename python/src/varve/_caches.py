@@ -21,6 +21,7 @@ class _Notes:
     #: What has cut it short.
     exception: BaseException | None = None
     dropped: bool = False
+    uploaded: bool = False
 
 
 _files: "weakref.WeakValueDictionary[str, Any]" = weakref.WeakValueDictionary()
@@ -57,16 +58,18 @@ LocalTempFile.__init__, LocalTempFile.flush, LocalTempFile.close = _open, _flush
 LocalTempFile._dealloc_warn = _dealloc_warn
 
 
-def check_whole(local: str, path: str) -> None:
-    """Raises if a local file is one that a cache was writing, and that was cut short."""
+def check_whole(local: str, path: str) -> bool:
+    """Raises if a local file is one that a cache was writing, and that was cut short. Returns whether it must be new."""
     if (file := _files.pop(local, None)) is None:
-        return
+        return False
     notes = file._varve
-    if not file.closed:  # Those of `open_files` are uploaded first, and would lack what they still buffer.
+    if not file.closed:  # Those of `open_files` are uploaded first, without what they still buffer, and again when closed.
         notes.exception = notes.opened.exception()
+        notes.dropped |= not file.autocommit  # It is the end of the cache's transaction.
         file.fh.flush()
     if notes.exception is None and not notes.dropped:
-        return
+        again, notes.uploaded = notes.uploaded, True
+        return "x" in file.mode and not again
     os.remove(local)  # Or the cache would serve it as the file.
     if notes.dropped or notes.exception is None:
         warn_unfinished(path)

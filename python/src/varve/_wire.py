@@ -24,6 +24,8 @@ def change_part(change: Change, size: int) -> bytes:
             fields += _number(2, change.recursive) + _bytes(5, copy)
         case Restore():
             return _part(_bytes(1, fields + _number(2, True) + _bytes(7, _text(1, change.source_ref))))
+    if isinstance(change, Put | Delete) and change.if_etag:
+        fields += _text(205, change.if_etag)
     return _part(_bytes(1, fields + _number(6, change.if_version)))
 
 

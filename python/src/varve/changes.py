@@ -1,6 +1,7 @@
 """The parts of a commit. Their order does not matter: sources are read as they were before it.
 
 `if_version` makes the commit a Conflict unless the path is at that version. ABSENT is the version of no file.
+The own files of a transaction or a branch have no version, so there `if_etag` does the same by their contents.
 """
 
 import os
@@ -27,6 +28,7 @@ class Put:
     content_type: str = ""
     metadata: Mapping[str, str] | None = None
     if_version: int | None = None
+    if_etag: str = ""
 
 
 @dataclass(frozen=True)
@@ -38,6 +40,7 @@ class Delete:
     recursive: bool = False
     missing_ok: bool = False
     if_version: int | None = None
+    if_etag: str = ""
 
 
 @dataclass(frozen=True)

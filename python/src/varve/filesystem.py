@@ -28,7 +28,8 @@ from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
 from .client import Client
 from .config import Config
-from .errors import Conflict, NoSuchFile, NotFound
+from .errors import Conflict, Invalid, NoSuchFile, NotFound
+from .records import File
 from .transfers import Progress
 
 
@@ -134,6 +135,10 @@ class VarveFileSystem(AbstractFileSystem):
         with self._bulk():
             return super().cat(path, recursive, on_error, **options)
 
+    def cat_ranges(self, *arguments: Any, **options: Any) -> Any:
+        with self._bulk():
+            return super().cat_ranges(*arguments, **options)
+
     def get(self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
         with self._bulk(callback) as call:
             call.top = None if isinstance(lpath, list) else Path(make_path_posix(os.fspath(lpath)))
@@ -162,7 +167,7 @@ class VarveFileSystem(AbstractFileSystem):
     def pipe_file(self, path: str, value: Any, mode: str = "overwrite", callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
         at = self._locate(path, write=True)
         with self._bulk(callback) as call:
-            call.changes[at.with_path("")].append(_put(at, value, ABSENT if mode == "create" else None, options))
+            call.changes[at.with_path("")].append(_put(at, value, options, if_version=ABSENT if mode == "create" else None))
 
     def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
         with self._bulk(callback):
@@ -170,7 +175,8 @@ class VarveFileSystem(AbstractFileSystem):
 
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
         os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
-        check_whole(lpath, rpath)
+        if check_whole(lpath, rpath):
+            mode = "create"
         if not os.path.isdir(lpath):
             self.pipe_file(rpath, Path(lpath), mode, callback, **options)
 
@@ -191,6 +197,8 @@ class VarveFileSystem(AbstractFileSystem):
             changes = call.changes[to.with_path("")]
             if source.host not in call.changing:
                 call.changing[source.host] = self.client._may_change(source)
+            if move and source.ref and not call.changing[source.host]:
+                raise Invalid(f"{source} never changes, so it cannot be moved; copy it")
             if source.host == to.host or source.namespace == to.namespace and not (move or call.changing[source.host]):
                 changes.append(Copy(source.path, to.path, source_ref="" if source.host == to.host else source.ref, move=move))
                 return
@@ -200,7 +208,7 @@ class VarveFileSystem(AbstractFileSystem):
             file, content = self.client.stat(seen), call.exits.enter_context(self.client.open(seen))
             changes.append(Put(to.path, content, content_type=file.content_type, metadata=file.metadata))
             if move:
-                call.changes[source.with_path("")].append(Delete(source.path, if_version=file.version or None))
+                call.changes[source.with_path("")].append(Delete(source.path, **_unchanged(file)))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         if isinstance(path, str) and not recursive and not has_magic(path):
@@ -251,16 +259,17 @@ class VarveFileSystem(AbstractFileSystem):
             return FileToRead(self, path, self._locate(path), **options)
         if mode not in ("wb", "xb", "ab"):
             raise NotImplementedError(f"a file cannot be opened with the mode {mode!r}")
-        at, version, old = self._locate(path, write=True), None, None
+        at, old = self._locate(path, write=True), None
+        condition: dict[str, Any] = {}
         if mode != "wb":
             with self.client.pinned(at) as pinned, suppress(NoSuchFile):
-                version = ABSENT
-                version, old = self.client.stat(pinned).version or None, self.client.open(pinned)
+                condition = {"if_version": ABSENT}
+                condition, old = _unchanged(self.client.stat(pinned)), self.client.open(pinned)
         if old is not None and mode == "xb":
             raise _Exists(f"{at} exists")
 
         def publish(content: Any) -> None:
-            self._publish(at.with_path(""), [_put(at, content, version, options)])
+            self._publish(at.with_path(""), [_put(at, content, options, **condition)])
 
         file = FileToWrite(path, mode, publish, deferred=not autocommit and not at.ref)
         if old is not None:
@@ -339,7 +348,10 @@ class VarveFileSystem(AbstractFileSystem):
             return None
 
 
-def _put(at: Address, content: Any, if_version: int | None, options: dict[str, Any]) -> Put:
-    return Put(
-        at.path, content, content_type=options.get("content_type", ""), metadata=options.get("metadata"), if_version=if_version
-    )
+def _put(at: Address, content: Any, options: dict[str, Any], **condition: Any) -> Put:
+    return Put(at.path, content, content_type=options.get("content_type", ""), metadata=options.get("metadata"), **condition)
+
+
+def _unchanged(file: File) -> dict[str, Any]:
+    """The condition that a path still has that file."""
+    return {"if_version": file.version} if file.version else {"if_etag": file.etag}
