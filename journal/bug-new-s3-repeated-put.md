@@ -20,9 +20,12 @@ They are known by `User-Agent`. boto3 takes each ID from the system, and is safe
 and the bytes are the same. So it gets an answer that is true of both: success if it has no condition and the object is already just what it would write, and otherwise 500, "perhaps", with nothing applied.
 That costs availability: such a call fails where it used to overwrite another's write, or be refused falsely. `TestARetryThatMayBeAForkedProcessesIsNeitherAppliedAgainNorDropped` sends the headers by hand.
 
+A run of pyarrow 27 behind a proxy that drops replies showed one more: libcurl itself sends a request without a body again, still as the first attempt, and a move made three versions. So two such attempts with the same date
+get that answer too (`TestAFirstAttemptThatLibcurlSendsAgainIsAppliedOnce`). A sibling's delete in the same second, of a key that has been written between the two, therefore fails with 500, where it used to succeed.
+
 **Copies and conditional deletes** work their changes out from what they find, so a retry's differed from the first attempt's, or it was refused before it reached the log. Their call is now a digest of the request alone, and its row keeps the reply:
 the copy's sums and source version, or a byte for each key. When the log says "repeat", or the door is about to refuse, it asks for that row and answers from it (`moved-on`; `TestACallThatKeepsItsReply…`).
 That is one more fresh read for each such refusal. **The log, the rows and the wire change again:** `Attempt` is field 205 of `Commit`, `Transaction` and `Key`, and there is a query `FindCall`. Entries without it apply as before.
 
-**What is left** (`s3-repeated-put`, shown by `nameless`). A client that sends no ID cannot be helped: its retry is byte for byte a new request, and to refuse every such write would refuse the client. So is a proxy's copy of a first attempt from the SDKs above.
+**What is left** (`s3-repeated-put`, shown by `nameless`). A client that sends no ID cannot be helped: its retry is byte for byte a new request, and to refuse every such write would refuse the client. So is a proxy's copy of a first attempt with a body from the SDKs above.
 One that uses an ID again for the very same request, within two hours, is taken to be retrying.

@@ -48,7 +48,7 @@ func (g *Gateway) ListUploads(ctx context.Context, name, transaction string, lis
 }
 
 // FindCall returns the record of a call that has kept its reply, or nil if no attempt at it has succeeded.
-func (g *Gateway) FindCall(ctx context.Context, name string, call []byte) (*pb.Key, error) {
-	answer, err := g.askByName(ctx, name, &pb.Query{Op: &pb.Query_FindCall{FindCall: &pb.FindCall{Call: call}}})
+func (g *Gateway) FindCall(ctx context.Context, name string, find *pb.FindCall) (*pb.Key, error) {
+	answer, err := g.askByName(ctx, name, &pb.Query{Op: &pb.Query_FindCall{FindCall: find}})
 	return answer.GetCall(), err
 }

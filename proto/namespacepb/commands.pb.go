@@ -4993,6 +4993,7 @@ func (x *Counted) GetSchemes() []*varvepb.Scheme {
 type FindCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Call          []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Attempt       *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5030,6 +5031,13 @@ func (*FindCall) Descriptor() ([]byte, []int) {
 func (x *FindCall) GetCall() []byte {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *FindCall) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
 	}
 	return nil
 }
@@ -5518,9 +5526,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\fleast_margin\x18\x18 \x01(\x11H\x00R\vleastMargin\x88\x01\x01\x12%\n" +
 	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
 	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemesB\x0f\n" +
-	"\r_least_marginJ\x04\b\x03\x10\x04\"\x1e\n" +
+	"\r_least_marginJ\x04\b\x03\x10\x04\"R\n" +
 	"\bFindCall\x12\x12\n" +
-	"\x04call\x18\x01 \x01(\fR\x04call*@\n" +
+	"\x04call\x18\x01 \x01(\fR\x04call\x122\n" +
+	"\aattempt\x18\x02 \x01(\v2\x18.varve.namespace.AttemptR\aattempt*@\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_WAIT\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x11\n" +
@@ -5774,12 +5783,13 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	81,  // 130: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
 	64,  // 131: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
 	81,  // 132: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	93,  // 133: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	134, // [134:134] is the sub-list for method output_type
-	134, // [134:134] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	68,  // 133: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	93,  // 134: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	135, // [135:135] is the sub-list for method output_type
+	135, // [135:135] is the sub-list for method input_type
+	135, // [135:135] is the sub-list for extension type_name
+	135, // [135:135] is the sub-list for extension extendee
+	0,   // [0:135] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

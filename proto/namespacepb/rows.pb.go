@@ -2582,7 +2582,9 @@ type Attempt struct {
 	// goes by its name alone, and is answered with this.
 	Reply []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
 	// It is no retry, and other writers may have the same names for their calls. So it does not repeat another such attempt.
-	First         bool `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	First bool `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	// Unless both have this, and it is the same: a first attempt's date, if its writer's HTTP library may send it again as it is.
+	ResentAs      string `protobuf:"bytes,3,opt,name=resent_as,json=resentAs,proto3" json:"resent_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2629,6 +2631,13 @@ func (x *Attempt) GetFirst() bool {
 		return x.First
 	}
 	return false
+}
+
+func (x *Attempt) GetResentAs() string {
+	if x != nil {
+		return x.ResentAs
+	}
+	return ""
 }
 
 var File_namespacepb_rows_proto protoreflect.FileDescriptor
@@ -2878,10 +2887,11 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x03Key\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
-	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\"5\n" +
+	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\"R\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\bR\x05firstB6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
+	"\x05first\x18\x02 \x01(\bR\x05first\x12\x1b\n" +
+	"\tresent_as\x18\x03 \x01(\tR\bresentAsB6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_rows_proto_rawDescOnce sync.Once

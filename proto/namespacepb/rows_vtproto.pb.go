@@ -799,6 +799,7 @@ func (m *Attempt) CloneVT() *Attempt {
 	}
 	r := new(Attempt)
 	r.First = m.First
+	r.ResentAs = m.ResentAs
 	if rhs := m.Reply; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3211,6 +3212,13 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ResentAs) > 0 {
+		i -= len(m.ResentAs)
+		copy(dAtA[i:], m.ResentAs)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResentAs)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.First {
 		i--
 		if m.First {
@@ -4208,6 +4216,10 @@ func (m *Attempt) SizeVT() (n int) {
 	}
 	if m.First {
 		n += 2
+	}
+	l = len(m.ResentAs)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10284,6 +10296,38 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.First = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResentAs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResentAs = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ func TestAManifestSaysHowLongItIs(t *testing.T) {
 	transport := harness.Keyless()
 	defer transport.CloseIdleConnections()
 	var cookies []*http.Cookie
-	ask := func(method, path string, form url.Values) (*http.Response, []byte) {
+	ask := func(method, path string, form url.Values) (status int, length int64, _ []byte) {
 		request, err := http.NewRequest(method, c.Endpoints()[0]+"/_console/"+path, strings.NewReader(form.Encode()))
 		must(t, err)
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
@@ -36,11 +36,11 @@ func TestAManifestSaysHowLongItIs(t *testing.T) {
 		body, err := io.ReadAll(reply.Body)
 		must(t, err)
 		cookies = append(cookies, reply.Cookies()...)
-		return reply, body
+		return reply.StatusCode, reply.ContentLength, body
 	}
 	ask(http.MethodPost, "sign-in", url.Values{"access_key": {c.Config().AccessKey}, "secret_key": {c.Config().SecretKey}})
 	ask(http.MethodPost, "ns/tiles/pin", url.Values{"name": {"paper"}})
-	if reply, body := ask(http.MethodGet, "ns/tiles/manifest?at=paper", nil); reply.StatusCode != http.StatusOK || reply.ContentLength != int64(len(body)) {
-		t.Errorf("got %s, with %d bytes and a length of %d", reply.Status, len(body), reply.ContentLength)
+	if status, length, body := ask(http.MethodGet, "ns/tiles/manifest?at=paper", nil); status != http.StatusOK || length != int64(len(body)) {
+		t.Errorf("got %d, with %d bytes and a length of %d", status, len(body), length)
 	}
 }

@@ -3,6 +3,7 @@ package s3
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/test/harness"
 )
@@ -20,7 +21,14 @@ func TestTheWritesOfForkedProcessesAreNotTakenForRetries(t *testing.T) {
 					u.t.Errorf("the PUT of child %d left %v", child, got)
 				}
 				u.ok("PUT "+path, []byte("done"))
-				u.ok("DELETE "+path, nil, asAttempt(id, 1, "User-Agent", userAgent)...)
+				// In the same second it could be libcurl's resending of the other child's, and is told "perhaps".
+				if a := u.do("DELETE "+path, nil, asAttempt(id, 1, "User-Agent", userAgent)...); a.status != http.StatusNoContent {
+					if child == 0 || a.code() != "InternalError" {
+						u.t.Errorf("the DELETE of child %d got %v", child, a)
+					}
+					awaitNextSecond()
+					u.ok("DELETE "+path, nil, asAttempt(id, 1, "User-Agent", userAgent)...)
+				}
 				if got := u.do("GET "+path, nil); got.status != http.StatusNotFound {
 					u.t.Errorf("the DELETE of child %d left %v", child, got)
 				}
@@ -28,10 +36,10 @@ func TestTheWritesOfForkedProcessesAreNotTakenForRetries(t *testing.T) {
 			lock := func(attempt int) []string {
 				return asAttempt(id, attempt, "User-Agent", userAgent, "If-None-Match", "*")
 			}
-			u.ok("PUT "+path+"-lock", nil, lock(1)...)
-			u.want("PreconditionFailed", "PUT "+path+"-lock", nil, lock(1)...)
+			u.ok("PUT "+path+"-lock", []byte("held"), lock(1)...)
+			u.want("PreconditionFailed", "PUT "+path+"-lock", []byte("held"), lock(1)...)
 			// This may be the winner's retry or a loser's, so neither 200 nor 412 is sure to be true.
-			u.want("InternalError", "PUT "+path+"-lock", nil, lock(2)...)
+			u.want("InternalError", "PUT "+path+"-lock", []byte("held"), lock(2)...)
 		}
 	}
 	inBuckets(t, map[string]func(user, *harness.Cluster){"cpp": from("cpp"), "rust": from("rust")})
@@ -65,6 +73,39 @@ func TestARetryThatMayBeAForkedProcessesIsNeitherAppliedAgainNorDropped(t *testi
 						u.t.Errorf("%s of %s, %q: after another's write it got %v, and left %v", id, path, attempts, again, got)
 					}
 				}
+			}
+		}
+	}})
+}
+
+func awaitNextSecond() {
+	for began := time.Now().Unix(); time.Now().Unix() == began; {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestAFirstAttemptThatLibcurlSendsAgainIsAppliedOnce(t *testing.T) {
+	t.Parallel()
+	inBuckets(t, map[string]func(user, *harness.Cluster){"resent": func(u user, c *harness.Cluster) {
+		for line, headers := range map[string][]string{"PUT /resent/a": {"X-Amz-Copy-Source", "/resent/source"}, "DELETE /resent/a": nil} {
+			u.ok("PUT /resent/source", []byte("copied"))
+			u.ok("PUT /resent/a", nil)
+			headers = asAttempt("id", 1, append(headers, "User-Agent", "aws-sdk-cpp/1.11.920")...)
+			request := u.signed(line, nil, headers...)
+			first, before := send(request), head(t, c, "resent")
+			if again := send(request); first.status/100 != 2 || again.status != first.status || head(t, c, "resent") != before {
+				u.t.Errorf("%s got %v, and then %v in %q", line, first, again, again.version())
+			}
+			u.ok("PUT /resent/a", []byte("another's"))
+			u.ok("DELETE /resent/source", nil)
+			if again, got := send(request), u.do("GET /resent/a", nil); again.code() != "InternalError" || string(got.body) != "another's" {
+				u.t.Errorf("%s: after another's write it got %v, and left %v", line, again, got)
+			}
+			// With another date it is a forked process's.
+			awaitNextSecond()
+			u.ok("PUT /resent/source", []byte("copied"))
+			if u.ok(line, nil, headers...); string(u.do("GET /resent/a", nil).body) == "another's" {
+				u.t.Errorf("%s was dropped", line)
 			}
 		}
 	}})

@@ -46,7 +46,12 @@ func (r *request) attempt() *pb.Attempt {
 	if r.invocation() == "" || !first && r.keep == nil {
 		return nil
 	}
-	return &pb.Attempt{First: first}
+	attempt := &pb.Attempt{First: first}
+	if first && r.ContentLength == 0 {
+		// If a connection that it had used before ends without a byte, libcurl sends such a request again, unknown to the SDK.
+		attempt.ResentAs = r.Header.Get("X-Amz-Date")
+	}
+	return attempt
 }
 
 // call names the write. Unless it keeps its reply, the log adds the paths and the contents.
@@ -65,7 +70,7 @@ func (r *request) call(first *pb.Object) []byte {
 // mayHaveSucceeded reports whether it could be an earlier attempt's own write that makes the request's condition fail.
 func (r *request) mayHaveSucceeded(failure error) bool {
 	failed := noSuchKey(failure) || translate(failure).StatusCode() == http.StatusPreconditionFailed
-	return failed && r.invocation() != "" && r.attemptNumber() != "1"
+	return failed && r.invocation() != "" && (r.attemptNumber() != "1" || r.attempt().GetResentAs() != "")
 }
 
 // findEarlier follows a write that keeps its reply. It returns the record of an earlier attempt that has succeeded, or else
@@ -74,12 +79,12 @@ func (r *request) findEarlier(failure error) (*pb.Key, error) {
 	refused := failure != nil &&
 		slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed, http.StatusNotImplemented}, translate(failure).StatusCode())
 	switch {
-	case r.attempt() == nil || r.attempt().First || failure != nil && !refused && r.outcome == nil:
+	case r.attempt() == nil || failure != nil && !refused && r.outcome == nil:
 		return nil, failure
 	case r.outcome != nil && !r.outcome.Replayed || r.sharesIDs() && !refused:
 		return nil, failure
 	}
-	earlier, err := r.gateway.FindCall(r.ctx, r.namespace, r.call(nil))
+	earlier, err := r.gateway.FindCall(r.ctx, r.namespace, &pb.FindCall{Call: r.call(nil), Attempt: r.attempt()})
 	switch {
 	case earlier != nil && r.sharesIDs():
 		return nil, errWhoseCall()

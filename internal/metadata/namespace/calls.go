@@ -12,8 +12,8 @@ import (
 // they did, through that span and the next.
 const callSpanMs = 3600_000
 
-// maxCallReplyBytes has a byte for each change of a piece, and holds an object's sums.
-const maxCallReplyBytes = MaxPieceChanges + 1024
+// maxAttemptBytes has a byte for each change of a piece, and holds an object's sums.
+const maxAttemptBytes = MaxPieceChanges + 1024
 
 // callKey takes in the changes too, so that a name that is used again for others does not lose them.
 func callKey(span uint64, name, fingerprint []byte) []byte {
@@ -41,11 +41,15 @@ func (c call) find(rows *tables.Reader, h *pb.Header) *pb.Key {
 	now := h.LoggedMs / callSpanMs
 	for span := max(now, 1) - 1; span <= now; span++ {
 		done := &pb.Key{}
-		if rows.Get(callKey(span, c.name, c.fingerprint), done) && (!c.attempt.GetFirst() || !done.Attempt.GetFirst()) {
+		if rows.Get(callKey(span, c.name, c.fingerprint), done) && mayRepeat(c.attempt, done.Attempt) {
 			return done
 		}
 	}
 	return nil
+}
+
+func mayRepeat(attempt, earlier *pb.Attempt) bool {
+	return !attempt.GetFirst() || !earlier.GetFirst() || attempt.ResentAs != "" && attempt.ResentAs == earlier.ResentAs
 }
 
 // replayCall answers a write whose call has already succeeded, and is nil for any other.

@@ -102,8 +102,8 @@ func checkCommit(commit *pb.Commit) error {
 		return errs.New(errs.Invalid, "the put that completes an upload comes alone")
 	case len(commit.Call) > sha256.Size:
 		return errs.New(errs.Invalid, "a call's name has at most %d bytes", sha256.Size)
-	case len(commit.Attempt.GetReply()) > maxCallReplyBytes:
-		return errs.New(errs.Invalid, "a call's reply has at most %d bytes", maxCallReplyBytes)
+	case commit.Attempt.SizeVT() > maxAttemptBytes:
+		return errs.New(errs.Invalid, "a call keeps at most %d bytes", maxAttemptBytes)
 	case len(commit.Changes) > MaxPieceChanges:
 		return errs.New(errs.Invalid, "one entry holds at most %d changes", MaxPieceChanges)
 	case commit.Transaction != "" && (commit.Options.GetMessage() != "" || commit.Options.GetIdempotencyKey() != "" || hasIfHead(commit.Options)):

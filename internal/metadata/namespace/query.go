@@ -86,7 +86,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListUploads:
 		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
 	case *pb.Query_FindCall:
-		q.answer.Call = call{name: op.FindCall.GetCall()}.find(q.rows, q.header)
+		q.answer.Call = call{name: op.FindCall.GetCall(), attempt: op.FindCall.GetAttempt()}.find(q.rows, q.header)
 	case *pb.Query_Log:
 		q.answer.Log, err = t.log(op.Log)
 	case *pb.Query_Diff:
