@@ -171,7 +171,7 @@ func TestTheLastReplicaOfAClusterSaysHowToReadItsNumberedVersions(t *testing.T) 
 	if got := l.answer(client.WithSameNamespaces(t.Context(), advice[1]), "v1"); got != "old" {
 		t.Fatalf("version 1 gave %q", got)
 	}
-	if got := l.answer(t.Context(), "v1_"+advice[1][len("tiles="):]); got != "old" {
+	if got := l.answer(t.Context(), "v1_id"+advice[1][len("tiles="):]); got != "old" {
 		t.Fatalf("the ref with the ID gave %q", got)
 	}
 }

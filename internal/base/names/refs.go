@@ -105,15 +105,18 @@ func looksLikeDate(name string) bool {
 // VersionRef returns the ref of a version.
 func VersionRef(version uint64) string { return "v" + strconv.FormatUint(version, 10) }
 
-// BoundRef returns the ref of a version of just one namespace, such as "v42_13835058055282163712". Unlike "v42", it means
-// nothing in another that is given the same name. No snapshot's name has an underscore.
+// boundSeparator is in no snapshot's name. An underscore alone would let Python read all the digits as one number.
+const boundSeparator = "_id"
+
+// BoundRef returns the ref of a version of just one namespace, such as "v42_id9223372036854775901". Unlike "v42", it means
+// nothing in another that is given the same name.
 func BoundRef(version, namespaceID uint64) string {
-	return VersionRef(version) + "_" + strconv.FormatUint(namespaceID, 10)
+	return VersionRef(version) + boundSeparator + strconv.FormatUint(namespaceID, 10)
 }
 
 // Unbind takes the namespace's ID out of a bound ref, which ParseRef does not know. It returns any other ref as it is, with 0.
 func Unbind(ref string) (_ string, namespaceID uint64) {
-	version, rest, bound := strings.Cut(ref, "_")
+	version, rest, bound := strings.Cut(ref, boundSeparator)
 	if !bound || !looksLikeVersion(version) {
 		return ref, 0
 	}

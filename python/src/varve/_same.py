@@ -23,7 +23,7 @@ class Same:
     def bind(self, at: Address) -> Address:
         """Puts the namespace's ID into a numbered address, so that it means no other wherever it is taken."""
         known = self._seen.get(HEADER, "").partition("=")[2]
-        return replace(at, ref=f"{at.ref}_{known}") if known and "_" not in at.ref else at
+        return replace(at, ref=f"{at.ref}_id{known}") if known and "_" not in at.ref else at
 
     def hear(self, header: str | None) -> None:
         if header and self._seen.setdefault(HEADER, header) != header:

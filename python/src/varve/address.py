@@ -9,7 +9,7 @@ SCHEME = "varve://"
 
 # The gateway knows the exact rules. This keeps a name from changing the meaning of a URL.
 _HOST = re.compile(r"([a-z0-9-]+)(?:@([a-z0-9TZ.:+~_-]+))?")
-_VERSION = re.compile(r"v(\d+)(_\d+)?")
+_VERSION = re.compile(r"v(\d+)(_id\d+)?")
 _MOVING = re.compile(r"(\d{4}-\d\d-\d\d(T[^~]*)?)?(~.*)?")
 
 
@@ -20,7 +20,7 @@ class Address:
     namespace: str
     #: Empty for the newest version, "v42" for a version, a snapshot's or a branch's name, or an open transaction's "txn-…".
     #: "2027-06-01" is the last version up to the end of that day in UTC, and "~1" or "v1.0~2" count back.
-    #: "v42_…", with the namespace's ID, means nothing in another namespace that is given the same name.
+    #: "v42_id…", with the namespace's ID, means nothing in another namespace that is given the same name.
     ref: str = ""
     path: str = ""
 
