@@ -229,7 +229,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	piece.Call, piece.Attempt = p.to.Call, p.to.Attempt
+	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
 	if p.upload != nil {
 		p.upload.dropIntake()
 	}

@@ -146,8 +146,10 @@ type Entry struct {
 	UnixMs  int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Command []byte `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	// A random name for the clock that gave the logged time, and the last entry that it had been set by (rule 7).
-	Clock         uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	SeenIndex     uint64 `protobuf:"varint,6,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	Clock     uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	SeenIndex uint64 `protobuf:"varint,6,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	// The group's disks have only the room that is kept for deleting, so large work that adds files is not to go on.
+	ShortOfRoom   bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Entry) GetSeenIndex() uint64 {
 		return x.SeenIndex
 	}
 	return 0
+}
+
+func (x *Entry) GetShortOfRoom() bool {
+	if x != nil {
+		return x.ShortOfRoom
+	}
+	return false
 }
 
 type Command struct {
@@ -672,8 +681,10 @@ type Commit struct {
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	// For a client that has no request IDs, but names each call and keeps the name through its retries. The same changes
 	// under the same name are applied once.
-	Call          []byte   `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
-	Attempt       *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Call    []byte   `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	Attempt *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// If a write to a client's transaction becomes a job, its request is answered when that ends. Only older logs lack this.
+	Awaited       bool `protobuf:"varint,195,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +782,13 @@ func (x *Commit) GetAttempt() *Attempt {
 	return nil
 }
 
+func (x *Commit) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -845,10 +863,12 @@ type Begin struct {
 	Salt   uint64  `protobuf:"varint,5,opt,name=salt,proto3" json:"salt,omitempty"`
 	Upload *Upload `protobuf:"bytes,15,opt,name=upload,proto3" json:"upload,omitempty"`
 	// Staging room to set aside for it.
-	ReserveBytes  uint64 `protobuf:"varint,16,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
-	Branch        string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReserveBytes uint64 `protobuf:"varint,16,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	Branch       string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
+	// As in a Transaction. Only in older logs does a spill lack it.
+	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Begin) Reset() {
@@ -935,6 +955,13 @@ func (x *Begin) GetBranch() string {
 		return x.Branch
 	}
 	return ""
+}
+
+func (x *Begin) GetExactConditions() bool {
+	if x != nil {
+		return x.ExactConditions
+	}
+	return false
 }
 
 type CommitTransaction struct {
@@ -2047,7 +2074,9 @@ type Result struct {
 	// For Repair: why each replacement was not made, or "" if it was.
 	RefusedReplacements []string `protobuf:"bytes,8,rep,name=refused_replacements,json=refusedReplacements,proto3" json:"refused_replacements,omitempty"`
 	// For Batch: one for each command that was tried. The rest did not fit in the entry's work.
-	Results       []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
+	// For Swap: some block has stayed where it was, since only its old pack survives the loss of a zone.
+	HeldBack      bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2164,6 +2193,13 @@ func (x *Result) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *Result) GetHeldBack() bool {
+	if x != nil {
+		return x.HeldBack
+	}
+	return false
 }
 
 type Refusal struct {
@@ -2605,7 +2641,9 @@ type ListHeld struct {
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	From  []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// Unless it is 0, the answer has instead those that the replica's log names after this index, committed or not.
-	LoggedAfter   uint64 `protobuf:"varint,130,opt,name=logged_after,json=loggedAfter,proto3" json:"logged_after,omitempty"`
+	LoggedAfter uint64 `protobuf:"varint,130,opt,name=logged_after,json=loggedAfter,proto3" json:"logged_after,omitempty"`
+	// Those on these nodes are listed too, unless `logged_after` is set.
+	MoreNodes     []uint32 `protobuf:"varint,175,rep,packed,name=more_nodes,json=moreNodes,proto3" json:"more_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2661,13 +2699,22 @@ func (x *ListHeld) GetLoggedAfter() uint64 {
 	return 0
 }
 
+func (x *ListHeld) GetMoreNodes() []uint32 {
+	if x != nil {
+		return x.MoreNodes
+	}
+	return nil
+}
+
 type Held struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These are without their blocks.
 	Packs []*blockpb.Pack `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
 	Next  []byte          `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// How far the replica that answered had applied its log.
-	Applied       uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The fallbacks that have such a shard. They follow the last pack, so none that becomes one is missed.
+	Fallbacks     *Fallbacks `protobuf:"bytes,175,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2723,6 +2770,13 @@ func (x *Held) GetApplied() uint64 {
 	return 0
 }
 
+func (x *Held) GetFallbacks() *Fallbacks {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return nil
+}
+
 // Locate finds a file, and the places of the blocks that cover a range of it, or of the first of them.
 type Locate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2732,8 +2786,10 @@ type Locate struct {
 	// The range is the file's last `length` bytes.
 	FromEnd bool `protobuf:"varint,4,opt,name=from_end,json=fromEnd,proto3" json:"from_end,omitempty"`
 	// If set, the file must have this etag.
-	Etag          string `protobuf:"bytes,5,opt,name=etag,proto3" json:"etag,omitempty"`
-	Detail        Detail `protobuf:"varint,15,opt,name=detail,proto3,enum=varve.namespace.Detail" json:"detail,omitempty"`
+	Etag   string `protobuf:"bytes,5,opt,name=etag,proto3" json:"etag,omitempty"`
+	Detail Detail `protobuf:"varint,15,opt,name=detail,proto3,enum=varve.namespace.Detail" json:"detail,omitempty"`
+	// Also find where fallbacks have the first of those blocks. That takes a pass over them all.
+	Fallbacks     bool `protobuf:"varint,175,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2808,6 +2864,13 @@ func (x *Locate) GetDetail() Detail {
 		return x.Detail
 	}
 	return Detail_DETAIL_FILE
+}
+
+func (x *Locate) GetFallbacks() bool {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return false
 }
 
 type List struct {
@@ -3599,9 +3662,10 @@ type Weak struct {
 	// For each place, what it should be.
 	Schemes []*varvepb.Scheme `protobuf:"bytes,1,rep,name=schemes,proto3" json:"schemes,omitempty"`
 	// Where to go on. Absent at the end.
-	Next        *PackOffset       `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	RaisedIndex uint64            `protobuf:"varint,3,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
-	Settings    *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	Next         *PackOffset       `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	RaisedIndex  uint64            `protobuf:"varint,3,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
+	TroubleIndex uint64            `protobuf:"varint,175,opt,name=trouble_index,json=troubleIndex,proto3" json:"trouble_index,omitempty"`
+	Settings     *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Some packs may be weaker than the settings ask, and stay since a zone would destroy stronger ones.
 	AwaitsZones   bool `protobuf:"varint,226,opt,name=awaits_zones,json=awaitsZones,proto3" json:"awaits_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3655,6 +3719,13 @@ func (x *Weak) GetNext() *PackOffset {
 func (x *Weak) GetRaisedIndex() uint64 {
 	if x != nil {
 		return x.RaisedIndex
+	}
+	return 0
+}
+
+func (x *Weak) GetTroubleIndex() uint64 {
+	if x != nil {
+		return x.TroubleIndex
 	}
 	return 0
 }
@@ -4361,7 +4432,7 @@ type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every node that is down or has had an earlier incarnation, or is to be taken as down.
 	Stores []*Store `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	// Also count the packs that have a shard on this node.
+	// Also count the packs that have a shard on this node, and the fallbacks of living blocks that have.
 	Holder uint32 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Also count the packs that depend on stores which have crashed. `stores` then has all that ever did.
 	DoubtCrashed  bool `protobuf:"varint,4,opt,name=doubt_crashed,json=doubtCrashed,proto3" json:"doubt_crashed,omitempty"`
@@ -4446,14 +4517,16 @@ type Answer struct {
 	// With an error: the namespace is deleted or the snapshot removed, which is so however stale the replica.
 	Withdrawn bool `protobuf:"varint,140,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The group's voters, if nothing that this replica has yet to apply withdraws what was read.
-	VouchedAmong []uint64                  `protobuf:"fixed64,141,rep,packed,name=vouched_among,json=vouchedAmong,proto3" json:"vouched_among,omitempty"`
-	Inspection   *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
-	Inventories  *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
-	Lost         *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
-	Recodables   *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
-	Objects      *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
-	Weak         *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
-	Held         *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
+	VouchedAmong []uint64 `protobuf:"fixed64,141,rep,packed,name=vouched_among,json=vouchedAmong,proto3" json:"vouched_among,omitempty"`
+	// The replica's rows differ from another's, and no majority has said which are right.
+	Disputed    bool                      `protobuf:"varint,198,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Inspection  *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	Inventories *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
+	Lost        *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
+	Recodables  *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
+	Objects     *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
+	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
+	Held        *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
 	Voters     []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	References *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
@@ -4619,6 +4692,13 @@ func (x *Answer) GetVouchedAmong() []uint64 {
 	return nil
 }
 
+func (x *Answer) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
 func (x *Answer) GetInspection() *Inspection {
 	if x != nil {
 		return x.Inspection
@@ -4702,8 +4782,10 @@ type Located struct {
 	// The namespace lets versions expire.
 	Expires bool `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"`
 	// As far as the Detail asked for them.
-	Object        *Object          `protobuf:"bytes,14,opt,name=object,proto3" json:"object,omitempty"`
-	Blocks        []*blockpb.Block `protobuf:"bytes,15,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	Object *Object          `protobuf:"bytes,14,opt,name=object,proto3" json:"object,omitempty"`
+	Blocks []*blockpb.Block `protobuf:"bytes,15,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// If they were asked for: the other places of the first block.
+	Fallbacks     []*blockpb.Place `protobuf:"bytes,175,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4797,6 +4879,13 @@ func (x *Located) GetObject() *Object {
 func (x *Located) GetBlocks() []*blockpb.Block {
 	if x != nil {
 		return x.Blocks
+	}
+	return nil
+}
+
+func (x *Located) GetFallbacks() []*blockpb.Place {
+	if x != nil {
+		return x.Fallbacks
 	}
 	return nil
 }
@@ -5126,7 +5215,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xa4\x01\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xc9\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5134,7 +5223,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x06 \x01(\x04R\tseenIndex\"\xf1\n" +
+	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12#\n" +
+	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\"\xf1\n" +
 	"\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
@@ -5164,7 +5254,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xf9\x02\n" +
+	"\x02op\"\x94\x03\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -5176,13 +5266,14 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x13\n" +
 	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x123\n" +
-	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattemptJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12\x19\n" +
+	"\aawaited\x18\xc3\x01 \x01(\bR\aawaitedJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
 	"protection\x18\x02 \x01(\tR\n" +
 	"protection\x124\n" +
-	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\x83\x02\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xaf\x02\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -5191,7 +5282,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x05 \x01(\x04R\x04salt\x12/\n" +
 	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
-	"\x06branch\x18\x11 \x01(\tR\x06branch\"\xbc\x01\n" +
+	"\x06branch\x18\x11 \x01(\tR\x06branch\x12*\n" +
+	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\"\xbc\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -5258,7 +5350,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xf9\x03\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\x97\x04\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -5272,7 +5364,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12/\n" +
 	"\x06header\x18\x05 \x01(\v2\x17.varve.namespace.HeaderR\x06header\x121\n" +
 	"\x14refused_replacements\x18\b \x03(\tR\x13refusedReplacements\x121\n" +
-	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\"G\n" +
+	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\x12\x1c\n" +
+	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xaa\t\n" +
@@ -5300,22 +5393,26 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeld\x12J\n" +
 	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferences\x129\n" +
 	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCallB\x04\n" +
-	"\x02op\"V\n" +
+	"\x02op\"v\n" +
 	"\bListHeld\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\"\n" +
-	"\flogged_after\x18\x82\x01 \x01(\x04R\vloggedAfter\"]\n" +
+	"\flogged_after\x18\x82\x01 \x01(\x04R\vloggedAfter\x12\x1e\n" +
+	"\n" +
+	"more_nodes\x18\xaf\x01 \x03(\rR\tmoreNodes\"\x98\x01\n" +
 	"\x04Held\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\"\xac\x01\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x129\n" +
+	"\tfallbacks\x18\xaf\x01 \x01(\v2\x1a.varve.namespace.FallbacksR\tfallbacks\"\xcb\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x19\n" +
 	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x12\n" +
 	"\x04etag\x18\x05 \x01(\tR\x04etag\x12/\n" +
-	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\"\x9a\x01\n" +
+	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\x12\x1d\n" +
+	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\"\x9a\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
@@ -5400,11 +5497,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"PackOffset\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xda\x01\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x80\x02\n" +
 	"\x04Weak\x12*\n" +
 	"\aschemes\x18\x01 \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12/\n" +
 	"\x04next\x18\x02 \x01(\v2\x1b.varve.namespace.PackOffsetR\x04next\x12!\n" +
-	"\fraised_index\x18\x03 \x01(\x04R\vraisedIndex\x12.\n" +
+	"\fraised_index\x18\x03 \x01(\x04R\vraisedIndex\x12$\n" +
+	"\rtrouble_index\x18\xaf\x01 \x01(\x04R\ftroubleIndex\x12.\n" +
 	"\bsettings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\"\n" +
 	"\fawaits_zones\x18\xe2\x01 \x01(\bR\vawaitsZones\"\x82\x02\n" +
 	"\tRecodable\x12\x17\n" +
@@ -5471,7 +5569,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x95\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xb2\n" +
 	"\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
@@ -5493,7 +5591,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"keeps_name\x18Z \x01(\bR\tkeepsName\x12\x1d\n" +
 	"\twithdrawn\x18\x8c\x01 \x01(\bR\twithdrawn\x12$\n" +
-	"\rvouched_among\x18\x8d\x01 \x03(\x06R\fvouchedAmong\x12;\n" +
+	"\rvouched_among\x18\x8d\x01 \x03(\x06R\fvouchedAmong\x12\x1b\n" +
+	"\bdisputed\x18\xc6\x01 \x01(\bR\bdisputed\x12;\n" +
 	"\n" +
 	"inspection\x18\x0e \x01(\v2\x1b.varve.namespace.InspectionR\n" +
 	"inspection\x12>\n" +
@@ -5509,7 +5608,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
 	"references\x12)\n" +
-	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\"\xb5\x02\n" +
+	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\"\xe8\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5519,7 +5618,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rplaces_offset\x18\x06 \x01(\x04R\fplacesOffset\x12\x18\n" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
-	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xbc\x05\n" +
+	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x121\n" +
+	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\"\xbc\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -5747,69 +5847,71 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	37,  // 74: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
 	59,  // 75: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
 	65,  // 76: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	86,  // 77: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	74,  // 78: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 79: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	19,  // 80: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	63,  // 81: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	71,  // 82: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	65,  // 83: varve.namespace.References.packs:type_name -> varve.block.Pack
-	19,  // 84: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	71,  // 85: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	71,  // 86: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	45,  // 87: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	43,  // 88: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	60,  // 89: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	65,  // 90: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	64,  // 91: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	71,  // 92: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	81,  // 93: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	43,  // 94: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	64,  // 95: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	71,  // 96: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	71,  // 97: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	64,  // 98: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	49,  // 99: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	61,  // 100: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	65,  // 101: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	62,  // 102: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	51,  // 103: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	77,  // 104: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	67,  // 105: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	57,  // 106: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	87,  // 107: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	88,  // 108: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	89,  // 109: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	58,  // 110: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	90,  // 111: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	91,  // 112: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	92,  // 113: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 114: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	42,  // 115: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	93,  // 116: varve.namespace.Answer.places:type_name -> varve.block.Place
-	48,  // 117: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	52,  // 118: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	94,  // 119: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	46,  // 120: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	95,  // 121: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	44,  // 122: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	31,  // 123: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	38,  // 124: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	96,  // 125: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	97,  // 126: varve.namespace.Located.file:type_name -> varve.v1.File
-	93,  // 127: varve.namespace.Located.places:type_name -> varve.block.Place
-	75,  // 128: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	74,  // 129: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	81,  // 130: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	64,  // 131: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	81,  // 132: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	68,  // 133: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	93,  // 134: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	135, // [135:135] is the sub-list for method output_type
-	135, // [135:135] is the sub-list for method input_type
-	135, // [135:135] is the sub-list for extension type_name
-	135, // [135:135] is the sub-list for extension extendee
-	0,   // [0:135] is the sub-list for field type_name
+	42,  // 77: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	86,  // 78: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	74,  // 79: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 80: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	19,  // 81: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	63,  // 82: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	71,  // 83: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	65,  // 84: varve.namespace.References.packs:type_name -> varve.block.Pack
+	19,  // 85: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	71,  // 86: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	71,  // 87: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	45,  // 88: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	43,  // 89: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	60,  // 90: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	65,  // 91: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	64,  // 92: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	71,  // 93: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	81,  // 94: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	43,  // 95: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	64,  // 96: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	71,  // 97: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	71,  // 98: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	64,  // 99: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	49,  // 100: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	61,  // 101: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	65,  // 102: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	62,  // 103: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	51,  // 104: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	77,  // 105: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	67,  // 106: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	57,  // 107: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	87,  // 108: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	88,  // 109: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	89,  // 110: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	58,  // 111: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	90,  // 112: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	91,  // 113: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	92,  // 114: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 115: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	42,  // 116: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	93,  // 117: varve.namespace.Answer.places:type_name -> varve.block.Place
+	48,  // 118: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	52,  // 119: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	94,  // 120: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	46,  // 121: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	95,  // 122: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	44,  // 123: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	31,  // 124: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	38,  // 125: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	96,  // 126: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	97,  // 127: varve.namespace.Located.file:type_name -> varve.v1.File
+	93,  // 128: varve.namespace.Located.places:type_name -> varve.block.Place
+	75,  // 129: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	74,  // 130: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	93,  // 131: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	81,  // 132: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	64,  // 133: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	81,  // 134: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	68,  // 135: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	93,  // 136: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	137, // [137:137] is the sub-list for method output_type
+	137, // [137:137] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
@@ -178,7 +179,7 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 
 	known, start := blockRows{}, uint64(0)
 	for _, b := range file.Blocks {
-		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage {
+		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage || len(found.Places) > 0 && t.rows.Overdue() {
 			break
 		}
 		if start += uint64(b.Size); start <= found.Offset {
@@ -187,6 +188,13 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 		}
 		row := known.named(t.rows, b.Sha256)
 		found.Places = append(found.Places, &blockpb.Place{Block: b, Pack: readPack(t.rows, row.Pack).Pack, Offset: row.Offset, SliceHashes: row.SliceHashes})
+	}
+	if q.Fallbacks && len(found.Places) > 0 && t.header.Fallbacks > 0 {
+		first := found.Places[0]
+		found.Fallbacks = fallbackPlaces(t.rows, func(hash []byte) bool { return bytes.Equal(hash, first.Block.Sha256) })
+		for _, place := range found.Fallbacks {
+			place.SliceHashes = first.SliceHashes
+		}
 	}
 	return found, nil
 }
