@@ -13,15 +13,20 @@ import (
 	"github.com/tidewater-imaging/varve/test/scene"
 )
 
-// removeCopies deletes the files in which the stores keep copies of a large block.
+// removeCopies deletes the files in which the stores keep copies of a large block. They all go at once, or repair may
+// replace the first from those that are still being looked for.
 func removeCopies(t *testing.T, c *harness.Cluster, data []byte) {
+	var paths []string
 	for _, node := range c.Nodes() {
 		must(t, filepath.WalkDir(filepath.Join(node.Dir, "store", "large"), func(path string, _ fs.DirEntry, _ error) error {
 			if content, _ := os.ReadFile(path); bytes.Contains(content, data[:64]) {
-				return os.RemoveAll(path)
+				paths = append(paths, path)
 			}
 			return nil
 		}))
+	}
+	for _, path := range paths {
+		must(t, os.RemoveAll(path))
 	}
 }
 
