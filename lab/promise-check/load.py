@@ -298,9 +298,9 @@ class Job(Client):
         if draw < .2 and op[0] in ("cp", "mv", "rm") and op[-1] != old:
             return self.pin("txn", [op], op[1])
         if draw < .5:
-            self.settle(self.plan(op, request_id=self.request_id()))
+            self.settle(self.plan(op, request_id=self.request_id(), via="P98"))
         else:
-            write = self.plan(op, keyed=draw < .7, **({"if_head": self.at} if draw > .95 else {}))
+            write = self.plan(op, keyed=draw < .7, via="P98", **({"if_head": self.at} if draw > .95 else {}))
             any(self.attempt(write)["code"] not in NO_ANSWER for _ in tries(20 * write["keyed"]))
         self.browse("", op[1])
 
@@ -308,7 +308,7 @@ class Job(Client):
         """Writes and reads single files in the large folders, but leaves them alone a third of the time."""
         path = f"{self.rng.choice(FOLDERS)}{self.rng.choice([0, 1, 700, 1099, 2499, 3000, self.rng.randrange(2500)]):04}"
         if now() % 9 > 3:
-            self.attempt(self.plan(self.rng.choice([["delete", path], ["put", path, f"{self.rng.getrandbits(48):x}:20"]])))
+            self.attempt(self.plan(self.rng.choice([["delete", path], ["put", path, f"{self.rng.getrandbits(48):x}:20"]]), via="P98"))
         self.get("", path)
 
     def surveyor(self):

@@ -17,9 +17,10 @@ import wire
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob, Tuner
 from faults import HEAL_WITHIN
+from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Visitor
 from load import Client, Job, Phoenix
+from losses import LossFault
 from model import BUSY, FOLDERS, MIB, NEVER, SPACES, expected
-from rare import RareFault
 from s3 import S3Job
 from wire import NO_ANSWER, now
 
@@ -73,6 +74,7 @@ class Run:
             self.rec["pins"].append({**calls[-1], "t0": calls[0]["t0"], "ref": "cited", "version": int(made["version"]), "write": None, "dropped": NEVER})
         Client(self, "parts").insist("CreateNamespace", settings={"keep_versions": 10})
         Client(self, "retried").insist("CreateNamespace", settings={"keep_versions": 2})
+        Client(self, "undone").insist("CreateNamespace")
 
     def write_keepsakes(self, client):
         for i in range(self.KEEPSAKES):
@@ -120,6 +122,8 @@ class Run:
         jobs += [(S3Job(self, "retried").repeater, .3), (S3Job(self, "retried").completer, .2), (S3Job(self, "retried").completer, .2)]
         jobs += [(S3Job(self, ns).reader, .15) for ns in BUSY]
         jobs += [(door(self, ns).turn, pause) for door, pause in [(CommandJob, 2), (PythonJob, .7)] for ns in BUSY[:2]]
+        jobs += [(Crowd(self, "short").turn, 2), (Historian(self, "keep").count_back, 5), (Historian(self, "undone").revert, 2)]
+        jobs += [(Exporter(self, "grown").turn, 20), (FsspecJob(self, "keep").turn, 1), (Gardener(self, "undone").turn, 5), (Visitor(self).turn, 4)]
         return jobs + [(phoenix.live, .5), (phoenix.watch, .01), (phoenix.watch, .01), (self.scrape, 1), (self.tick, .01)]
 
     def loop(self, job, pause=None):
@@ -182,12 +186,12 @@ class Run:
     def fault(self, kind, rng):
         """Plays one fault, ends it, and returns whether the cluster became whole again."""
         time.sleep(1)
-        needs_three = kind in ("forget_commits", "wipe_and_crash", "failed_rm", "clone_paused")  # voters
+        needs_three = kind in ("forget_commits", "wipe_and_crash", "failed_rm", "clone_paused", "majority_unmounted", "away_and_restarted")  # voters
         ns = rng.choice(BUSY[:2] if needs_three else BUSY + ["bulk"] * kind.startswith(("kill", "cut", "storm", "flap")))
         reader, size = Client(self, ns), 5 if ns == "stripe" else 3
         any(len((info := reader.insist("GetNamespace"))["replicas"]) == size and info["leader"] in info["replicas"] for _ in tries(30))
         followers = [self.nodes[name] for name in info["replicas"] if name != info["leader"]]
-        fault, self.cut_packets = RareFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
+        fault, self.cut_packets = LossFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
         self.rec["faults"].append(entry := {"kind": kind, "ns": ns, "group": f"{fault.group}", "t0": now(), "clock": time.strftime("%T"), "t1": NEVER})
         try:
             detail = getattr(fault, kind)()

@@ -11,8 +11,9 @@ from xml.etree import ElementTree
 from cluster import together, tries
 from load import Job
 from model import MIB, content, digest
-from wire import DOUBT, NO_ANSWER
+from wire import DOUBT, NO_ANSWER, now
 
+UPLOAD_LIFE = 10  # without a part, under `varve dev`
 quote = partial(urllib.parse.quote, safe="")
 
 
@@ -182,12 +183,14 @@ class S3Job(Job):
         if not (reply := self.s3("POST", "", path, {"uploads": ""})[1]):
             return
         upload = {"uploadId": ElementTree.fromstring(reply[1]).findtext("{*}UploadId")}
+        renewed = now()
         if not (reply := self.as_sdk("PUT", path, upload | {"partNumber": 1}, data)[1]):
             return
         body = f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{reply[0]['ETag']}</ETag></Part></CompleteMultipartUpload>".encode()
         abort = (lambda: self.fork().as_sdk("DELETE", path, upload)[0]) if self.rng.random() < .5 else list
         completions, aborts = together(lambda: self.overtaken("P71", "POST", path, upload, body, data, named=False), abort)
         if completions[-1] not in NO_ANSWER:
-            allowed = ["not_found"] if "ok" in aborts else ["ok", "not_found"] if DOUBT & set(aborts) and "ok" not in completions else ["ok"]
+            ended = DOUBT & set(aborts) or now() - renewed > UPLOAD_LIFE  # That it then made no object is checked above.
+            allowed = ["not_found"] if "ok" in aborts else ["ok", "not_found"] if ended and "ok" not in completions else ["ok"]
             self.run.observe("P71", "an upload is completed or aborted, and a repeat says which", completions[-1], allowed, [path, completions, aborts])
         self.s3("DELETE", "", path)

@@ -78,7 +78,7 @@ def command(varve, *args, kill_after=None):
         done = subprocess.run([varve, *args, "--json"], capture_output=True, text=True, timeout=kill_after or 300)
     except subprocess.TimeoutExpired:
         return made | {"t1": now(), "code": "lost"}, None
-    made.update(t1=now(), code="garbled", exit=done.returncode)
+    made.update(t1=now(), code="garbled", exit=done.returncode, **{"output": (done.stdout + done.stderr)[:2000]} if done.returncode == EXITS["damaged"] else {})
     try:
         result = json.loads(done.stdout)
         if not done.returncode:
