@@ -16,6 +16,8 @@ const (
 	spareShare = 8
 	// KeptShare of the cap is kept for small publishes. They ask for at most a SmallShare of it, under a shared lease.
 	KeptShare, SmallShare = 16, 1024
+	// A transaction is told to give up because of shared leases only within this last part of the limit.
+	lastShare = 4
 	// Upkeep may stage as much again as the cap, and at least this, so that any one pack can be repaired or moved.
 	leastUpkeepBytes = 4 * block.MaxBytes
 	// Room comes free only as leases end, and each try costs an entry.
@@ -29,6 +31,8 @@ func stagedBytes(lease *pb.Lease) uint64 { return lease.BudgetBytes - lease.Publ
 type staging struct {
 	// bytes are staged or reserved, and transactionBytes are the part of them that transactions hold.
 	bytes, transactionBytes uint64
+	// sharedBytes are the part that gateways' shared leases hold, most of it as spare.
+	sharedBytes uint64
 	// unused is what transactions have reserved, and neither written nor begun to upload.
 	unused map[uint64]uint64
 	// youngest is the last to begin of the transactions that have written bytes.
@@ -55,6 +59,8 @@ func sumStaging(open iter.Seq[*pb.Lease], upkeep bool) staging {
 			if staged > 0 {
 				s.youngest = max(s.youngest, lease.Id)
 			}
+		case !lease.Own:
+			s.sharedBytes += staged
 		}
 	}
 	for _, upload := range uploads {
@@ -91,11 +97,13 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 }
 
 // refuse tells most to try again. But transactions that fill the cap could wait for each other for ever, so the youngest is told to give up.
+// Nor can it wait for the last of the room while shared leases have that: every write keeps one open, its own tries too.
 func (s staging) refuse(bytes, limit, transaction uint64) error {
+	lasting := s.transactionBytes + min(s.sharedBytes, limit/lastShare)
 	switch {
 	case bytes > limit:
 		return errs.New(errs.Full, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", bytes, limit)
-	case transaction != 0 && transaction == s.youngest && s.transactionBytes+bytes > limit:
+	case transaction != 0 && transaction == s.youngest && lasting+bytes > limit:
 		return errs.New(errs.Full, "open transactions hold %d of the %d bytes that the namespace stages, and this is the youngest of them: "+
 			"commit or abort it, and give its size when it begins again", s.transactionBytes, limit)
 	}
