@@ -65,7 +65,7 @@ class LossFault(RareFault):
                 client.varve("cp", f"{base}/{path}", f"{txn}/{to}")
             with client.folder() as folder:
                 (file := Path(folder, "f")).write_bytes(data)
-                together(*[functools.partial(rot, node, data) for node in holders])
+                together(*[functools.partial(rot, node, data[-100:]) for node in holders])  # Stores look at the front of any shard that they vouch for.
                 order = {"rollback": ["rollback", f"{base}@v{version}/{how}/"], "txn": how == "txn" and ["txn", "commit", txn], "put": ["put", file, f"{base}/{to}"]}
                 if "-r" in how:
                     order[how], to = [*how.split(), f"{base}/ballast/", f"{base}/to{len(told)}/"], f"to{len(told)}/{path[8:]}"
@@ -110,7 +110,7 @@ class LossFault(RareFault):
         if not drain:
             last.stop()
             any(not next(n for n in self.admin.insist("ListNodes")["nodes"] if n["name"] == last.name)["up"] for _ in tries(30))
-        together(*[functools.partial(rot, node, data) for node in others])
+        together(*[functools.partial(rot, node, data[-100:]) for node in others])
         if drain:
             self.admin.insist("DrainNode", name=last.name)
             self.drained(last)
@@ -314,9 +314,10 @@ class LossFault(RareFault):
         def upload(txn, size):
             return client.http("PUT", f"/v1/files/{client.ns}{txn and '@' + txn}/f{next(self.run.serial)}", self.rng.randbytes(size))[0]["code"]
         codes = [upload(txn, size) for size in [4 * MIB] * 5 for txn in abandoned]
+        client.gateways = [client.node]  # One that is told `overloaded` tries the same again.
         full = any(codes.append(upload(abandoned[-1], 300 * KIB)) or codes[-1] == "full" for _ in tries(60))  # Leases give their room back as they end.
         self.run.observe("P82", "at the cap the youngest is told to give up", full, [True], codes)
-        info = client.insist("GetNamespace")
+        client.gateways, info = self.everyone, client.insist("GetNamespace")
         self.run.observe("P53", "abandoned uploads stay under the cap", int(info["staged_bytes"]) <= 64 * MIB, [True], info)
         self.run.nodes[info["leader"]].stop()
         for txn, size in [(reserved, 4 * MIB), (reserved, 4 * MIB), ("", 100 * KIB)]:
