@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -25,6 +26,8 @@ const (
 	// checkBytesPerSecond is shared by the hashing of rows and the scrubbing of files.
 	checkBytesPerSecond = 32 << 20
 	maxWaitingDamage    = 16
+	// readPatience outlasts the reset of a controller, or a path's failing over.
+	readPatience = 2 * time.Minute
 )
 
 // integrity is a host's part in finding damage.
@@ -34,6 +37,8 @@ type integrity struct {
 	reports                chan tables.Damage
 	damage, failure        atomic.Pointer[error]
 	blank                  atomic.Bool
+	unreadable             string      // the file that kept the host from opening
+	despaired              atomic.Bool // of reading it
 	mismatches, agreements atomic.Uint64
 	scrubs, damagedFiles   atomic.Uint64
 }
@@ -44,6 +49,8 @@ type Soundness struct {
 	Damage error
 	// Failure has stopped every replica.
 	Failure error
+	// Unreadable says that the Failure is a read at the start. It may pass, so SetAside needs the root's leave.
+	Unreadable bool
 	// Blank says that the log and the tables have been set aside, and that no replica can be made until Forget.
 	Blank bool
 	// Mismatches counts the checkpoints at which a replica here saw another digest than its own, and Agreements
@@ -57,7 +64,7 @@ func (h *Host) Soundness() Soundness {
 	in := &h.integrity
 	s := Soundness{
 		Blank: in.blank.Load(), Mismatches: in.mismatches.Load(), Agreements: in.agreements.Load(),
-		Scrubs: in.scrubs.Load(), DamagedFiles: in.damagedFiles.Load(),
+		Scrubs: in.scrubs.Load(), DamagedFiles: in.damagedFiles.Load(), Unreadable: in.unreadable != "",
 	}
 	// In this order, a failure that is damage is never seen without it.
 	if failure := in.failure.Load(); failure != nil {
@@ -165,10 +172,13 @@ func (h *Host) condemn(r *replica, why string) bool {
 func (h *Host) scrubLoop() {
 	period := min(h.config.CompareEvery, h.config.ScrubEvery)
 	pace := func(bytes int64) error { return h.integrity.pacer.wait(h.ctx, bytes) }
-	for pause := rand.N(period); sleep(h.ctx, pause); pause = period {
+	for pause := rand.N(period); sleep(h.ctx, pause); {
 		err := errors.Join(h.scrubLog(pace), h.db.Scrub(pace))
 		if err != nil && h.stopped() == nil {
 			h.config.Log.Warn("the log and the tables could not be scrubbed", "error", err)
+		}
+		if pause = period; errors.Is(err, syscall.EIO) {
+			pause = min(period, readPatience)
 		}
 		h.integrity.scrubs.Add(1)
 	}

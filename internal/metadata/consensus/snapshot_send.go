@@ -48,6 +48,7 @@ type outgoingSnapshot struct {
 	// delivered says that one has arrived since the follower last kept pace. dear says that it has needed another,
 	// or that this one is larger than the log.
 	delivered, dear bool
+	pace            pace
 }
 
 func (s *outgoingSnapshot) stop() {
@@ -84,21 +85,25 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 	}
 	ctx, cancel := context.WithCancel(h.ctx)
 	s.cancel, s.dear = cancel, s.delivered
+	s.pace.snapshotBegins(l.ticks, h.config.MaxLogBytes)
 	s.firstWanted = cmp.Or(s.firstWanted, r.applied.Load())
 	firstWanted := s.firstWanted
 	l.sending++
 	go func() {
 		var index uint64
 		var err error
-		origin := r.origin()
+		status, _ := h.Status(r.group)
+		learner := !slices.Contains(status.Voters, to)
 		// A voter cannot wait for a checkpoint, which may not commit without it.
-		if status, _ := h.Status(r.group); !slices.Contains(status.Voters, to) {
-			if err = r.compareAfter(ctx, firstWanted); r.digests.confirmed.Load() > firstWanted {
-				origin = 0
-			}
+		if learner {
+			err = r.compareAfter(ctx, firstWanted)
 		}
 		if err == nil {
-			index, err = r.streamSnapshot(ctx, to, origin)
+			index, err = r.streamSnapshot(ctx, to, r.origin())
+		}
+		// The rows may have gone wrong since they were compared, so only a later checkpoint makes the copy a witness.
+		if err == nil && learner && h.config.CompareEvery > 0 {
+			h.submit(r.group, &proposal{kind: entryCheckpoint, done: func(any, error) {}}) // If it is refused, the period brings another.
 		}
 		if err != nil && ctx.Err() == nil && !errs.Is(err, errs.Overloaded) {
 			h.config.Log.Warn("a snapshot was not delivered", "group", r.group, "to", to, "error", err)
@@ -128,7 +133,7 @@ func (r *replica) snapshotEnded(s *outgoingSnapshot, to ReplicaID, term, index u
 		r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}
-	s.backoffTicks, s.delivered = 0, true
+	s.backoffTicks, s.delivered, s.pace.stretched = 0, true, s.dear
 	r.follower(to).silentTicks = 0
 	// The end of the stream says what the follower's own response would: it durably has all up to index.
 	r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(to)), To: new(uint64(r.id)), Term: &term, Index: &index})

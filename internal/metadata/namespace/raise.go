@@ -62,7 +62,7 @@ func strongerInPass(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint3
 func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	stores, from := loadStores(s.rows), s.Weak
 	allBack := stores.withNoneWrittenOff()
-	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, AwaitsZones: awaitsZones(s.rows, h.Settings, &stores)}
+	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, TroubleIndex: h.TroubleIndex, AwaitsZones: awaitsZones(s.rows, h.Settings, &stores)}
 	packs := s.rows.Scan(packKey(from.Pack), tables.After(tableKey(tablePacks)))
 	defer packs.Close()
 	for ; packs.Valid() && found.Next == nil; packs.Next() {

@@ -93,7 +93,7 @@ type modelTxn struct {
 	writes           []modelWrite
 	changes          []*pb.Change
 	held             map[string]bool
-	branch           bool
+	branch, exact    bool
 	// since has, for some paths, a later version than the base, up to which no commit contests them.
 	since       map[string]uint64
 	conditional map[string]bool
@@ -106,6 +106,8 @@ type modelTxn struct {
 	sources []uint64
 	busy    bool
 	waiting *pb.Command
+	// writing is the write that waits for its job.
+	writing *pb.Command
 	// hopedMs is when its commit began to wait, or last saw packs mended.
 	hopedMs uint64
 	// whole says that its uploads were, just before the entry that is being judged, and readable that all which it would commit was.
