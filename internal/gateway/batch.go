@@ -58,7 +58,8 @@ type member struct {
 	ns      *clusterpb.Namespace
 	command *pb.Command
 	// upload has its bytes, complete and hashed, and is nil if there are none.
-	upload *upload
+	upload  *upload
+	grounds grounds
 
 	// done is closed once these are set. With neither a result nor an error, the log has not tried it.
 	done   chan struct{}
@@ -220,12 +221,14 @@ func (e *entry) propose(g *Gateway) {
 	if len(e.members) == 0 {
 		return
 	}
+	var on grounds
 	for _, m := range e.members {
 		batch.Commands = append(batch.Commands, m.command)
+		on.join(m.grounds)
 	}
 	command := &pb.Command{Op: &pb.Command_Batch{Batch: batch}}
 	answered := g.leases.Attach(e.ns, command)
-	g.meta.Start(e.ns, command, func(result *pb.Result, doubt meta.Doubt, err error) {
+	g.meta.Start(e.ns, command, g.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt meta.Doubt, err error) {
 		answered(result)
 		for i, m := range e.members {
 			if m.doubt, m.err = doubt, errs.Copy(err); i < len(result.Results) {
@@ -259,7 +262,7 @@ func (p *Publish) small() bool {
 // is how all that is rare is dealt with: a refusal by the gate, a block that must be sent, a wait for a large commit.
 func (p *Publish) commitInBatch(r *request, options *varvepb.CommitOptions) (*pb.Result, error) {
 	commit := &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Options: options, Call: p.to.Call}
-	m := &member{ns: p.ns, command: &pb.Command{Request: r.id, Op: &pb.Command_Commit{Commit: commit}}}
+	m := &member{ns: p.ns, grounds: p.grounds, command: &pb.Command{Request: r.id, Op: &pb.Command_Commit{Commit: commit}}}
 	if p.upload != nil && p.upload.filled > 0 {
 		m.upload = p.upload
 	}

@@ -2,12 +2,11 @@ package gateway
 
 import (
 	"context"
-	"slices"
+	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -20,13 +19,13 @@ import (
 //
 // Where that fails the gateway still proposes the commit, marked as unconfirmed, since only the log knows whether the request
 // or its key has an answer already.
+//
+// The stores read every byte for this. A commit that names more than they can read while its client waits goes to the log as
+// a transaction's, marked as unread, and the namespace's leader has them read.
 
-// maxLooks bounds how often one page of references is looked up, each time after stores have said that they lack some shards.
-const maxLooks = 3
-
-// readBackBytes of the packs that a commit names are also read by their stores, which finds rot. To read them all would make a
-// large move or rollback outlast its client, however often it was tried.
-const readBackBytes = block.MaxBytes
+// An upload of more than readBackUploadBytes is spilled, since its client may not wait for the stores to read it back. They have just
+// written it, so it may be larger than what a copy has them read.
+const readBackUploadBytes = 1 << 30
 
 // confirmUploads returns a refusal like the gate's of the packs whose receipts no longer hold, or nil.
 func (p *Publish) confirmUploads(uploaded []*blockpb.Pack) (refused *pb.Result) {
@@ -34,8 +33,9 @@ func (p *Publish) confirmUploads(uploaded []*blockpb.Pack) (refused *pb.Result) 
 		p.fresh = false
 		return nil
 	}
+	rotten := p.readBack(uploaded)
 	for i, standing := range p.g.packs.ConfirmReceipts(p.ctx, p.ns.Id, uploaded) {
-		if standing.Whole() {
+		if standing.Whole() && !rotten[i] {
 			continue
 		}
 		if refused == nil {
@@ -46,21 +46,38 @@ func (p *Publish) confirmUploads(uploaded []*blockpb.Pack) (refused *pb.Result) 
 	return refused
 }
 
+// readBack has the stores read the packs that they had before the last byte came. The later ones they have only just checked.
+func (p *Publish) readBack(uploaded []*blockpb.Pack) (rotten []bool) {
+	rotten = make([]bool, len(uploaded))
+	if p.spill != nil || p.staging() {
+		return rotten
+	}
+	early := uploaded[:min(p.upload.early, len(uploaded))]
+	for i, standing := range p.g.packs.ConfirmReadable(p.ctx, p.ns.Id, early, readBackUploadBytes) {
+		rotten[i] = !standing.Readable() || len(standing.Lacking(p.ns.Id)) > 0
+	}
+	return rotten
+}
+
+// staging reports whether the publish is a write that promises nothing until a commit, which asks for itself.
+func (p *Publish) staging() bool {
+	return p.to.Hold || p.to.Transaction != "" && !names.IsName(p.to.Transaction)
+}
+
 // confirmPiece asks about the blocks that the piece reuses. What a spill copies can wait for its commit, but a skipped
-// block cannot, since its sender can still send it.
-func (p *Publish) confirmPiece(spills bool) (err error) {
+// block cannot, since its sender can still send it. It reports whether they were too many for the stores to read.
+func (p *Publish) confirmPiece(spills bool) (unread bool, err error) {
 	if p.to.Hold {
-		return nil
+		return false, nil
 	}
 	if p.upload != nil && len(p.upload.skipped) > 0 {
-		asked := &pb.ListReferences{Changes: []*pb.Change{{Blocks: p.upload.skipped}}}
-		if p.unconfirmed, err = p.g.confirm(p.ctx, p.ns, asked); err != nil {
-			return err
+		if unread, err = p.confirm(&pb.ListReferences{Changes: []*pb.Change{{Blocks: p.upload.skipped}}}, true); err != nil {
+			return false, err
 		}
 		if p.unconfirmed != nil {
 			p.unconfirmed = errs.New(errs.Unavailable, "a block was not uploaded, and its stores do not confirm it; nothing was applied")
 			p.unconfirmed.SendBytes = true
-			return nil
+			return false, nil
 		}
 	}
 	var reusing []*pb.Change
@@ -71,96 +88,85 @@ func (p *Publish) confirmPiece(spills bool) (err error) {
 			reusing = append(reusing, c)
 		}
 	}
-	if len(reusing) > 0 && !spills {
-		p.unconfirmed, err = p.g.confirm(p.ctx, p.ns, &pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing})
+	if len(reusing) == 0 || spills {
+		return unread, nil
 	}
-	return err
+	many, err := p.confirm(&pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing}, p.to.Transaction != "")
+	return unread || many, err
 }
 
-// confirmTransaction asks about all that a transaction's commit would publish, however long ago it was staged.
+// confirm has the stores read some references if they are few. Of many, they are asked only whether they have them, and that only if
+// the question cannot be left to the log.
+func (p *Publish) confirm(asked *pb.ListReferences, now bool) (many bool, err error) {
+	switch p.unconfirmed, many, err = p.g.asker.Few(p.ctx, p.ns, asked); {
+	case err != nil:
+	case many && now:
+		p.unconfirmed, err = p.g.asker.Present(p.ctx, p.ns, asked)
+	case !many:
+		p.grounds.add(asked)
+	}
+	return many, p.g.checkSuccessor(p.ctx, p.ns, err)
+}
+
+// confirmTransaction asks about all that a transaction's commit would publish, however long ago it was staged, or leaves that to the log.
 func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTransaction) (err error) {
 	if names.IsTransaction(commit.Transaction) {
 		defer r.g.keepAlive(ctx, r.ns, commit.Transaction, func(error) {})()
 	}
-	confirm := func(of pb.ListReferences_Of) {
-		commit.Unconfirmed, err = r.g.confirm(ctx, r.ns, &pb.ListReferences{Of: of, Transaction: commit.Transaction, Request: r.id})
+	commit.AskAgain, r.evidence = true, nil
+	parts := []pb.ListReferences_Of{pb.ListReferences_OF_TRANSACTION}
+	if commit.OnConflict == "ours" {
+		parts = append(parts, pb.ListReferences_OF_OVERRIDDEN)
 	}
-	if confirm(pb.ListReferences_OF_TRANSACTION); commit.Unconfirmed == nil && err == nil && commit.OnConflict == "ours" {
-		confirm(pb.ListReferences_OF_OVERRIDDEN)
+	var on grounds
+	for _, of := range parts {
+		asked := &pb.ListReferences{Of: of, Transaction: commit.Transaction, Request: r.id}
+		if commit.Unconfirmed, commit.Unread, err = r.g.asker.Few(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
+			return r.g.checkSuccessor(ctx, r.ns, err)
+		}
+		on.add(asked)
 	}
-	return err
+	r.evidence = r.g.evidence(r.ns, nil, on)
+	return nil
 }
 
-// confirm goes through some references, and says why the first that cannot be read is not to be published.
-//
-// Millions of small files lie in few packs, and take longer to look up than a client waits. So once it has spent as many pages as
-// all the namespace's packs would fill, it asks about those instead, and goes on only if one of them cannot be read.
-func (g *Gateway) confirm(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
-	readBytes := readBackBytes
-	if asked.Of == pb.ListReferences_OF_ALL {
-		readBytes = 0
+// grounds are the references that the stores have confirmed for a commit, and when they had for the first.
+type grounds struct {
+	references []*pb.ListReferences
+	heard      time.Time
+}
+
+func (g *grounds) add(asked *pb.ListReferences) {
+	g.join(grounds{[]*pb.ListReferences{asked}, time.Now()})
+}
+
+func (g *grounds) join(other grounds) {
+	if len(other.references) > 0 && (len(g.references) == 0 || other.heard.Before(g.heard)) {
+		g.heard = other.heard
 	}
-	for pages, triedAll := uint64(1), false; ; pages++ {
-		page, standings, err := g.confirmPage(ctx, ns, asked, readBytes)
-		if err != nil {
-			return nil, g.checkSuccessor(ctx, ns, err)
+	g.references = append(g.references, other.references...)
+}
+
+// evidence lets a commit that has to wait ask again, also about new packs whose stores have just answered. Those need then only be
+// readable, as they would have to be a moment after the commit: the leader that it waits for has often died with one of their shards.
+func (g *Gateway) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds) *meta.Evidence {
+	if len(on.references) == 0 {
+		if len(written) == 0 {
+			return nil
 		}
-		for _, pack := range page.Packs {
-			readBytes -= int(pack.Size)
-		}
-		if i := slices.IndexFunc(standings, func(s packs.Standing) bool { return !s.Readable() }); i >= 0 {
-			return errUnconfirmed(page.Paths[i], standings[i].Lost()), nil
-		}
-		if !triedAll && asked.Of != pb.ListReferences_OF_ALL && page.More && pages >= page.PagesOfAll {
-			triedAll = true
-			if unconfirmed, err := g.confirm(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_ALL}); unconfirmed == nil || err != nil {
-				return nil, err
+		on.heard = time.Now()
+	}
+	return &meta.Evidence{Heard: on.heard, Holds: func(ctx context.Context) bool {
+		for _, asked := range on.references {
+			// If they have become many, other commits have just had the stores read the rest.
+			unconfirmed, many, err := g.asker.Few(ctx, ns, asked)
+			if many && err == nil {
+				unconfirmed, err = g.asker.Present(ctx, ns, asked)
+			}
+			if unconfirmed != nil || err != nil {
+				return false
 			}
 		}
-		if asked.Of == pb.ListReferences_OF_TRANSACTION {
-			asked.Of = pb.ListReferences_OF_INTENTS
-		}
-		switch {
-		case len(page.Jobs) > 0:
-			// A file that a job has taken from its source meanwhile is among the intents afterwards.
-			if unconfirmed, err := g.confirm(ctx, ns, &pb.ListReferences{Transaction: asked.Transaction, Changes: page.Jobs}); unconfirmed != nil || err != nil {
-				return unconfirmed, err
-			}
-		case page.More:
-			asked.Changes, asked.From, asked.FromBlock, asked.FromPack = asked.Changes[page.ChangesDone:], page.From, page.FromBlock, page.FromPack
-		default:
-			return nil, nil
-		}
-	}
-}
-
-// confirmPage tells the log of the shards that stores lack, which has them rebuilt, and then looks again: they may only have
-// been collected, after their blocks had moved.
-func (g *Gateway) confirmPage(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, readBytes int) (*pb.References, []packs.Standing, error) {
-	for look := 1; ; look++ {
-		answer, _, err := g.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}})
-		if err != nil {
-			return nil, nil, err
-		}
-		standings := g.packs.ConfirmReadable(ctx, ns.Id, answer.References.Packs, readBytes)
-		var lacking []block.ShardName
-		for i := range standings {
-			lacking = append(lacking, standings[i].Lacking(ns.Id)...)
-		}
-		if len(lacking) == 0 || look == maxLooks {
-			return answer.References, standings, nil
-		}
-		if _, err := g.packs.Report(ctx, ns.Id, lacking); err != nil {
-			return nil, nil, err
-		}
-	}
-}
-
-func errUnconfirmed(path string, lost bool) *errs.Error {
-	err := errs.New(errs.Unavailable, "too few of the stores of %q confirm that they have it; nothing was applied", path)
-	if lost {
-		err = errs.New(errs.Damaged, "%q has lost more than its protection covers; nothing was applied", path)
-	}
-	err.Paths = []*varvepb.PathVersion{{Path: path}}
-	return err
+		return g.asker.Readable(ctx, ns, written)
+	}}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -69,6 +70,7 @@ type Gateway struct {
 	maps      *cluster.Cache
 	meta      *meta.Client
 	packs     *packs.Packs
+	asker     confirm.Asker
 	leases    *leases.Keeper
 	batches   batcher
 	meter     *meter
@@ -132,6 +134,7 @@ func New(c Config) *Gateway {
 		spool:            c.Spool,
 		records:          newRecords(c.Log),
 	}
+	g.asker = confirm.Asker{Meta: c.Meta, Packs: g.packs}
 	g.commits, g.reads = newLimiters(cmp.Or(c.QueueDelay, DefaultQueueDelay))
 	g.batches = batcher{g: g, beat: cmp.Or(c.Beat, DefaultBeat), unproposed: map[uint32]int{}}
 	ctx, stop := context.WithCancel(context.Background())

@@ -80,6 +80,7 @@ type Publish struct {
 	changeBytes int64
 	// unconfirmed says why the stores do not vouch for what it reuses.
 	unconfirmed *errs.Error
+	grounds     grounds
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
 
@@ -199,11 +200,13 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 		return nil, err
 	}
 	w.id, options = r.id, logged(p.ctx, options)
-	spills := p.spill != nil || p.to.Transaction == "" && p.blocks > pieceBlocks
-	if err := p.confirmPiece(spills); err != nil {
+	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.writtenBytes > readBackUploadBytes)
+	unread, err := p.confirmPiece(spills)
+	if err != nil {
 		return nil, err
 	}
-	if p.small() && p.unconfirmed == nil {
+	spills = spills || unread && p.to.Transaction == ""
+	if !spills && p.small() && p.unconfirmed == nil {
 		if result, err := p.commitInBatch(r, options); result != nil || err != nil {
 			return r.conclude(p.ctx, result, err)
 		}
@@ -228,11 +231,8 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 		return nil, r.doubt.Explain(err)
 	}
 	commit := &pb.CommitTransaction{Transaction: p.spill.ref, Options: options}
-	// A piece that only proved too large has been confirmed already.
-	if spills {
-		if err := r.confirmTransaction(p.ctx, commit); err != nil {
-			return nil, r.doubt.Explain(err)
-		}
+	if err := r.confirmTransaction(p.ctx, commit); err != nil {
+		return nil, r.doubt.Explain(err)
 	}
 	// From here on the log sees the spill through, or ends it. If the log never hears of the commit, it expires.
 	p.spill.leave()
@@ -252,6 +252,9 @@ func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
 	for round := 1; ; round++ {
 		result, err := p.confirmUploads(piece.Packs), error(nil)
 		if result == nil {
+			if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
+				r.evidence = p.g.evidence(p.ns, piece.Packs, p.grounds)
+			}
 			result, err = r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
 		}
 		if err != nil || len(result.Refusals) == 0 || round == maxGateRounds {
@@ -306,7 +309,7 @@ func ownFailure(err error) error {
 }
 
 func (p *Publish) spillPiece() error {
-	if err := p.confirmPiece(true); err != nil {
+	if _, err := p.confirmPiece(true); err != nil {
 		return err
 	}
 	piece, err := p.takePiece()

@@ -55,6 +55,8 @@ type request struct {
 	// askable is set if the client knows the ID, and so can ask again.
 	askable bool
 	doubt   meta.Doubt
+	// evidence is what the command that it proposes rests on, or nil.
+	evidence *meta.Evidence
 }
 
 // newRequest checks the ID that a request came with, or makes one up.
@@ -79,7 +81,7 @@ func (g *Gateway) newRequest(ctx context.Context, ns *clusterpb.Namespace, id *v
 func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result, error) {
 	command.Request = r.id
 	for poll := newPoll(r.askable); ; {
-		result, err := r.g.leases.Propose(ctx, r.ns, command, &r.doubt)
+		result, err := r.g.leases.ProposeOn(ctx, r.ns, command, r.evidence, &r.doubt)
 		if err != nil || !result.Error.GetInProgress() {
 			return result, err
 		}
@@ -87,7 +89,9 @@ func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result,
 			command.GetCommit().SeekFrom = result.SeekFrom
 			continue
 		}
-		r.doubt = r.doubt || result.Error.Code == errs.Unknown
+		if result.Error.Code == errs.Unknown {
+			r.doubt, r.evidence = true, nil // The log has the commit, and asks the stores itself.
+		}
 		if !poll.again(ctx) {
 			return result, nil
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
+	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -45,7 +46,7 @@ func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *
 	must(t, err)
 	ns := &clusterpb.Namespace{Id: 1 << 40, Name: tiles, FirstSettings: settings, Epoch: 1}
 	first := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1, Namespaces: []*clusterpb.Namespace{ns}}
-	disks, dirs := map[uint32]*store.Store{}, map[uint32]string{}
+	disks, dirs, servers := map[uint32]*store.Store{}, map[uint32]string{}, map[uint32]*meta.Server{}
 	for id := uint32(1); id < gatewayNode; id++ {
 		first.Nodes = append(first.Nodes, &clusterpb.Node{
 			Id: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 4), Store: id <= stores, Incarnation: 1, FreeBytes: 1 << 40, Epoch: 1,
@@ -59,10 +60,14 @@ func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *
 			role, disks[id] = s, s
 		} else {
 			ns.Founders = append(ns.Founders, uint64(consensus.NewReplicaID(mesh.Net(id).Self(), 1)))
-			role, err = meta.Open(meta.Config{FS: vfs.NewMem(), Dir: "meta", Net: mesh.Net(id), Maps: maps, Log: log, MaxLogBytes: 64 << 20})
+			servers[id], err = meta.Open(meta.Config{FS: vfs.NewMem(), Dir: "meta", Net: mesh.Net(id), Maps: maps, Log: log, MaxLogBytes: 64 << 20})
 			must(t, err)
+			role = servers[id]
 		}
 		t.Cleanup(func() { _ = role.Close() })
+	}
+	for id, server := range servers {
+		t.Cleanup(confirm.Start(mesh.Net(id), maps, meta.NewClient(mesh.Net(id), maps), server).Close)
 	}
 	ns.Replicas = ns.Founders
 	maps.Merge(first)

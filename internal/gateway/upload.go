@@ -60,6 +60,8 @@ type upload struct {
 	burst burst
 	// began is set once some bytes have gone into a pack.
 	began bool
+	// early counts the first packs of the last flush, which had all their receipts before it.
+	early int
 	// spooled is set if its last large block came by way of the disk.
 	spooled bool
 	// skipped are the piece's blocks that the sender has left out.
@@ -360,6 +362,9 @@ func (u *upload) failure() error { return errs.From(context.Cause(u.writing), er
 
 // flush returns the packs since the last flush, once every shard of every one has its receipt (rule 2).
 func (u *upload) flush() ([]*blockpb.Pack, error) {
+	u.mu.Lock()
+	u.early = len(u.packs)
+	u.mu.Unlock()
 	if len(u.gathered) > 0 {
 		if err := u.writeGathered(); err != nil {
 			return nil, err

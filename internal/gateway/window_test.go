@@ -57,14 +57,12 @@ func (r *rig) wantSoundOrDamaged(path string, data []byte) (damaged bool) {
 func TestALargeCopyIsRefusedIfItsLastFileHasRottedUnseen(t *testing.T) {
 	t.Parallel()
 	r, data := newRig(t, &varvepb.Settings{Protection: new(block.Replicated)}, 0), random(wholeBlock)
-	r.put(Destination{}, "old/a", random(readBackBytes))
+	r.put(Destination{}, "old/a", random(block.MaxBytes))
 	r.put(Destination{}, "old/z", data)
 	r.rotCopies(data[wholeBlock-100:])
-	err := r.change("", copyOf("old/", "new/", false))
-	if err != nil && !errs.Is(err, errs.Damaged) {
-		t.Fatal(err)
+	if err := r.change("", copyOf("old/", "new/", false)); !errs.Is(err, errs.Damaged) || r.describe().Head != 2 {
+		t.Fatalf("got %v and version %d", err, r.describe().Head)
 	}
-	knownbug.Expect(t, "unseen-rot", err == nil && r.wantSoundOrDamaged("new/z", data), "a copy is acknowledged on rot beyond the bytes that are read back")
 }
 
 // The test is the gateway, whose proposal is held up after all the stores have vouched for its pack.

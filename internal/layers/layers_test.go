@@ -30,7 +30,7 @@ func layers() [][]string {
 		{"internal/doors/api", "internal/doors/console", "internal/doors/s3"},
 		{"internal/doors/access", "internal/doors/lean", "internal/doors/patient"},
 		{"internal/gateway", "internal/fleet/admin", "internal/upkeep/collect", "internal/upkeep/repair"},
-		{"internal/fleet/rollback"},
+		{"internal/fleet/rollback", "internal/upkeep/confirm"},
 		{"internal/storage/packs", "internal/storage/leases", "internal/fleet/membership", "internal/fleet/replicas", "internal/upkeep/audit"},
 		{"internal/metadata/meta"},
 		{"internal/metadata/namespace", "internal/metadata/cluster"},

@@ -35,6 +35,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
+	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
@@ -192,6 +193,10 @@ func (n *node) live(ctx context.Context, front *front) error {
 		LeaseLife: n.LeaseLife, TrashFor: n.TrashFor, RecodeAfter: n.RecodeAfter, ScrubEvery: n.ScrubEvery, Log: n.Log,
 	})
 	n.onClose(func() error { running.upkeep.Close(); return nil })
+	if n.server != nil {
+		confirming := confirm.Start(parts.Net, parts.Maps, parts.Meta, n.server)
+		n.onClose(func() error { confirming.Close(); return nil })
+	}
 	running.disks = []*watchedFS{n.storeFS, n.metaFS}
 	running.guard = access.New(n.authority, parts.Maps, parts.Meta)
 	n.startRepair(running)

@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -254,6 +254,7 @@ type Command struct {
 	//	*Command_Checked
 	//	*Command_Raised
 	//	*Command_Relieve
+	//	*Command_Vouch
 	//	*Command_Batch
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -507,6 +508,15 @@ func (x *Command) GetRelieve() *Relieve {
 	return nil
 }
 
+func (x *Command) GetVouch() *Vouch {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBatch() *Batch {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Batch); ok {
@@ -606,6 +616,10 @@ type Command_Relieve struct {
 	Relieve *Relieve `protobuf:"bytes,145,opt,name=relieve,proto3,oneof"`
 }
 
+type Command_Vouch struct {
+	Vouch *Vouch `protobuf:"bytes,165,opt,name=vouch,proto3,oneof"`
+}
+
 type Command_Batch struct {
 	// Each of its commands has an ID of its own.
 	Batch *Batch `protobuf:"bytes,31,opt,name=batch,proto3,oneof"`
@@ -652,6 +666,8 @@ func (*Command_Checked) isCommand_Op() {}
 func (*Command_Raised) isCommand_Op() {}
 
 func (*Command_Relieve) isCommand_Op() {}
+
+func (*Command_Vouch) isCommand_Op() {}
 
 func (*Command_Batch) isCommand_Op() {}
 
@@ -935,7 +951,11 @@ type CommitTransaction struct {
 	Options     *varvepb.CommitOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
 	OnConflict  string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
 	// As for a Commit.
-	Unconfirmed   *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// If it has to wait its turn, it is published only on a Vouch that follows its check. Entries of format 2.10 lack this.
+	AskAgain bool `protobuf:"varint,165,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	// It names more than its gateway could have the stores read. It gets its turn only on a Vouch that they have.
+	Unread        bool `protobuf:"varint,166,opt,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -998,6 +1018,82 @@ func (x *CommitTransaction) GetUnconfirmed() *varvepb.Error {
 	return nil
 }
 
+func (x *CommitTransaction) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
+}
+
+func (x *CommitTransaction) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
+}
+
+// Vouch brings the stores' answer to the question that a waiting commit has had since some entry. It does nothing if that is no longer open.
+type Vouch struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Lease      uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	AskedIndex uint64                 `protobuf:"varint,2,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
+	// Ends the commit.
+	Unconfirmed   *varvepb.Error `protobuf:"bytes,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Vouch) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Vouch) GetAskedIndex() uint64 {
+	if x != nil {
+		return x.AskedIndex
+	}
+	return 0
+}
+
+func (x *Vouch) GetUnconfirmed() *varvepb.Error {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
 type Renew struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -1007,7 +1103,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1115,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1128,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Renew) GetTransaction() string {
@@ -1053,7 +1149,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_namespacepb_commands_proto_msgTypes[7]
+	mi := &file_namespacepb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1161,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[7]
+	mi := &file_namespacepb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1174,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Abort) GetTransaction() string {
@@ -1104,7 +1200,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_namespacepb_commands_proto_msgTypes[8]
+	mi := &file_namespacepb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1212,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[8]
+	mi := &file_namespacepb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1225,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 // Swap moves blocks to new packs, which pass the gate (rule 6). A block moves only if it still lies
@@ -1145,7 +1241,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_namespacepb_commands_proto_msgTypes[9]
+	mi := &file_namespacepb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1253,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[9]
+	mi := &file_namespacepb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1266,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Swap) GetPacks() []*blockpb.Pack {
@@ -1198,7 +1294,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_namespacepb_commands_proto_msgTypes[10]
+	mi := &file_namespacepb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1306,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[10]
+	mi := &file_namespacepb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1319,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Repair) GetReplacements() []*Replacement {
@@ -1246,7 +1342,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_namespacepb_commands_proto_msgTypes[11]
+	mi := &file_namespacepb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1354,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[11]
+	mi := &file_namespacepb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1367,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replacement) GetPack() *blockpb.PackId {
@@ -1306,7 +1402,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_namespacepb_commands_proto_msgTypes[12]
+	mi := &file_namespacepb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1414,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[12]
+	mi := &file_namespacepb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1427,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetNames() []byte {
@@ -1351,7 +1447,7 @@ type Mended struct {
 
 func (x *Mended) Reset() {
 	*x = Mended{}
-	mi := &file_namespacepb_commands_proto_msgTypes[13]
+	mi := &file_namespacepb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1459,7 @@ func (x *Mended) String() string {
 func (*Mended) ProtoMessage() {}
 
 func (x *Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[13]
+	mi := &file_namespacepb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1472,7 @@ func (x *Mended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mended.ProtoReflect.Descriptor instead.
 func (*Mended) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mended) GetTroubleIndex() uint64 {
@@ -1396,7 +1492,7 @@ type Raised struct {
 
 func (x *Raised) Reset() {
 	*x = Raised{}
-	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1504,7 @@ func (x *Raised) String() string {
 func (*Raised) ProtoMessage() {}
 
 func (x *Raised) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1517,7 @@ func (x *Raised) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raised.ProtoReflect.Descriptor instead.
 func (*Raised) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Raised) GetRaisedIndex() uint64 {
@@ -1442,7 +1538,7 @@ type Relieve struct {
 
 func (x *Relieve) Reset() {
 	*x = Relieve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1550,7 @@ func (x *Relieve) String() string {
 func (*Relieve) ProtoMessage() {}
 
 func (x *Relieve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1563,7 @@ func (x *Relieve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relieve.ProtoReflect.Descriptor instead.
 func (*Relieve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Relieve) GetKeys() [][]byte {
@@ -1488,7 +1584,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1596,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1609,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checked) GetStores() []*Inventory {
@@ -1543,7 +1639,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1651,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1664,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetChange() *varvepb.Change {
@@ -1628,7 +1724,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1736,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1749,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 type CreateSnapshot struct {
@@ -1666,7 +1762,7 @@ type CreateSnapshot struct {
 
 func (x *CreateSnapshot) Reset() {
 	*x = CreateSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1774,7 @@ func (x *CreateSnapshot) String() string {
 func (*CreateSnapshot) ProtoMessage() {}
 
 func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1787,7 @@ func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshot.ProtoReflect.Descriptor instead.
 func (*CreateSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateSnapshot) GetName() string {
@@ -1717,7 +1813,7 @@ type DeleteSnapshot struct {
 
 func (x *DeleteSnapshot) Reset() {
 	*x = DeleteSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1825,7 @@ func (x *DeleteSnapshot) String() string {
 func (*DeleteSnapshot) ProtoMessage() {}
 
 func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1838,7 @@ func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshot.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteSnapshot) GetName() string {
@@ -1774,7 +1870,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1882,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1895,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reserve) GetLease() uint64 {
@@ -1869,7 +1965,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1977,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1990,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EndLease) GetLease() uint64 {
@@ -1923,7 +2019,7 @@ type TellStores struct {
 
 func (x *TellStores) Reset() {
 	*x = TellStores{}
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2031,7 @@ func (x *TellStores) String() string {
 func (*TellStores) ProtoMessage() {}
 
 func (x *TellStores) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2044,7 @@ func (x *TellStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellStores.ProtoReflect.Descriptor instead.
 func (*TellStores) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TellStores) GetSince() uint64 {
@@ -1981,7 +2077,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2089,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2102,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seal) GetIfEmpty() bool {
@@ -2046,7 +2142,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2154,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2167,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2170,7 +2266,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2278,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2291,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Refusal) GetPack() uint32 {
@@ -2244,7 +2340,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2352,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2365,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Query) GetRef() string {
@@ -2588,7 +2684,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2696,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2709,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -2650,7 +2746,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2758,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2771,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -2716,7 +2812,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2824,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2837,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Locate) GetPath() string {
@@ -2800,7 +2896,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2908,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2921,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *List) GetPrefix() string {
@@ -2881,7 +2977,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2989,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3002,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Log) GetPath() string {
@@ -2942,7 +3038,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3050,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3063,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -3008,7 +3104,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3116,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3129,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Find) GetProtection() string {
@@ -3069,7 +3165,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3177,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3190,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -3166,7 +3262,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3274,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3287,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -3266,7 +3362,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3374,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3387,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -3312,7 +3408,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3420,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3433,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -3370,7 +3466,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3478,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3491,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -3461,7 +3557,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3569,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3582,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -3527,7 +3623,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3635,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3648,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -3584,7 +3680,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3692,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3705,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -3659,7 +3755,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3767,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3780,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -3750,7 +3846,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3858,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3871,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -3816,7 +3912,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3924,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3937,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -3895,7 +3991,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4003,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4016,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -3979,7 +4075,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4087,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4100,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -4063,7 +4159,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4171,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4184,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -4127,7 +4223,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4235,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4248,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -4201,7 +4297,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4309,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4322,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -4251,7 +4347,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4263,7 +4359,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4276,7 +4372,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 type ListSnapshots struct {
@@ -4288,7 +4384,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4300,7 +4396,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +4409,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -4338,7 +4434,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4350,7 +4446,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4363,7 +4459,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -4430,7 +4526,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +4538,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,7 +4551,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -4668,7 +4764,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4776,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4789,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -4795,7 +4891,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4807,7 +4903,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4820,7 +4916,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -4969,7 +5065,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4981,7 +5077,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4994,7 +5090,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -5030,8 +5126,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x06 \x01(\x04R\tseenIndex\"\xf1\n" +
-	"\n" +
+	"seen_index\x18\x06 \x01(\x04R\tseenIndex\"\xa2\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5058,7 +5153,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06mended\x18\x13 \x01(\v2\x17.varve.namespace.MendedH\x00R\x06mended\x124\n" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
-	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12.\n" +
+	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
+	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
 	"\x02op\"\xc4\x02\n" +
 	"\x06Commit\x121\n" +
@@ -5086,13 +5182,20 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x05 \x01(\x04R\x04salt\x12/\n" +
 	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
-	"\x06branch\x18\x11 \x01(\tR\x06branch\"\xbc\x01\n" +
+	"\x06branch\x18\x11 \x01(\tR\x06branch\"\xf3\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
 	"\von_conflict\x18\x03 \x01(\tR\n" +
 	"onConflict\x121\n" +
-	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
+	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1c\n" +
+	"\task_again\x18\xa5\x01 \x01(\bR\baskAgain\x12\x17\n" +
+	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\"q\n" +
+	"\x05Vouch\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1f\n" +
+	"\vasked_index\x18\x02 \x01(\x04R\n" +
+	"askedIndex\x121\n" +
+	"\vunconfirmed\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
 	"\x05Renew\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"F\n" +
 	"\x05Abort\x12 \n" +
@@ -5455,7 +5558,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -5465,231 +5568,234 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Batch)(nil),                            // 5: varve.namespace.Batch
 	(*Begin)(nil),                            // 6: varve.namespace.Begin
 	(*CommitTransaction)(nil),                // 7: varve.namespace.CommitTransaction
-	(*Renew)(nil),                            // 8: varve.namespace.Renew
-	(*Abort)(nil),                            // 9: varve.namespace.Abort
-	(*Advance)(nil),                          // 10: varve.namespace.Advance
-	(*Swap)(nil),                             // 11: varve.namespace.Swap
-	(*Repair)(nil),                           // 12: varve.namespace.Repair
-	(*Replacement)(nil),                      // 13: varve.namespace.Replacement
-	(*Report)(nil),                           // 14: varve.namespace.Report
-	(*Mended)(nil),                           // 15: varve.namespace.Mended
-	(*Raised)(nil),                           // 16: varve.namespace.Raised
-	(*Relieve)(nil),                          // 17: varve.namespace.Relieve
-	(*Checked)(nil),                          // 18: varve.namespace.Checked
-	(*Change)(nil),                           // 19: varve.namespace.Change
-	(*Settle)(nil),                           // 20: varve.namespace.Settle
-	(*CreateSnapshot)(nil),                   // 21: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 22: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 23: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 24: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 25: varve.namespace.TellStores
-	(*Seal)(nil),                             // 26: varve.namespace.Seal
-	(*Result)(nil),                           // 27: varve.namespace.Result
-	(*Refusal)(nil),                          // 28: varve.namespace.Refusal
-	(*Query)(nil),                            // 29: varve.namespace.Query
-	(*ListHeld)(nil),                         // 30: varve.namespace.ListHeld
-	(*Held)(nil),                             // 31: varve.namespace.Held
-	(*Locate)(nil),                           // 32: varve.namespace.Locate
-	(*List)(nil),                             // 33: varve.namespace.List
-	(*Log)(nil),                              // 34: varve.namespace.Log
-	(*Diff)(nil),                             // 35: varve.namespace.Diff
-	(*Find)(nil),                             // 36: varve.namespace.Find
-	(*ListReferences)(nil),                   // 37: varve.namespace.ListReferences
-	(*References)(nil),                       // 38: varve.namespace.References
-	(*ListTransactions)(nil),                 // 39: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 40: varve.namespace.Judge
-	(*Survey)(nil),                           // 41: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 42: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 43: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 44: varve.namespace.Weak
-	(*Recodable)(nil),                        // 45: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 46: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 47: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 48: varve.namespace.Inspection
-	(*Need)(nil),                             // 49: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 50: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 51: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 52: varve.namespace.Inventories
-	(*Describe)(nil),                         // 53: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 54: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 55: varve.namespace.Census
-	(*Answer)(nil),                           // 56: varve.namespace.Answer
-	(*Located)(nil),                          // 57: varve.namespace.Located
-	(*Counted)(nil),                          // 58: varve.namespace.Counted
-	(*Fallbacks_Found)(nil),                  // 59: varve.namespace.Fallbacks.Found
-	nil,                                      // 60: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 61: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 62: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 63: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 64: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 65: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 66: varve.v1.Error
-	(Transaction_Kind)(0),                    // 67: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 68: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 69: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 70: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 71: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 72: varve.block.Block
-	(*Object)(nil),                           // 73: varve.namespace.Object
-	(Reuse)(0),                               // 74: varve.namespace.Reuse
-	(*Store)(nil),                            // 75: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 76: varve.v1.Outcome
-	(*Lease)(nil),                            // 77: varve.namespace.Lease
-	(*Header)(nil),                           // 78: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 79: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 80: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 81: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 82: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 83: varve.namespace.ListUploads
-	(Detail)(0),                              // 84: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 85: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 86: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 87: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 88: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 89: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 90: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 91: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 92: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 93: varve.namespace.Listing
-	(*varvepb.File)(nil),                     // 94: varve.v1.File
+	(*Vouch)(nil),                            // 8: varve.namespace.Vouch
+	(*Renew)(nil),                            // 9: varve.namespace.Renew
+	(*Abort)(nil),                            // 10: varve.namespace.Abort
+	(*Advance)(nil),                          // 11: varve.namespace.Advance
+	(*Swap)(nil),                             // 12: varve.namespace.Swap
+	(*Repair)(nil),                           // 13: varve.namespace.Repair
+	(*Replacement)(nil),                      // 14: varve.namespace.Replacement
+	(*Report)(nil),                           // 15: varve.namespace.Report
+	(*Mended)(nil),                           // 16: varve.namespace.Mended
+	(*Raised)(nil),                           // 17: varve.namespace.Raised
+	(*Relieve)(nil),                          // 18: varve.namespace.Relieve
+	(*Checked)(nil),                          // 19: varve.namespace.Checked
+	(*Change)(nil),                           // 20: varve.namespace.Change
+	(*Settle)(nil),                           // 21: varve.namespace.Settle
+	(*CreateSnapshot)(nil),                   // 22: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 23: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 24: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 25: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 26: varve.namespace.TellStores
+	(*Seal)(nil),                             // 27: varve.namespace.Seal
+	(*Result)(nil),                           // 28: varve.namespace.Result
+	(*Refusal)(nil),                          // 29: varve.namespace.Refusal
+	(*Query)(nil),                            // 30: varve.namespace.Query
+	(*ListHeld)(nil),                         // 31: varve.namespace.ListHeld
+	(*Held)(nil),                             // 32: varve.namespace.Held
+	(*Locate)(nil),                           // 33: varve.namespace.Locate
+	(*List)(nil),                             // 34: varve.namespace.List
+	(*Log)(nil),                              // 35: varve.namespace.Log
+	(*Diff)(nil),                             // 36: varve.namespace.Diff
+	(*Find)(nil),                             // 37: varve.namespace.Find
+	(*ListReferences)(nil),                   // 38: varve.namespace.ListReferences
+	(*References)(nil),                       // 39: varve.namespace.References
+	(*ListTransactions)(nil),                 // 40: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 41: varve.namespace.Judge
+	(*Survey)(nil),                           // 42: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 43: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 44: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 45: varve.namespace.Weak
+	(*Recodable)(nil),                        // 46: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 47: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 48: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 49: varve.namespace.Inspection
+	(*Need)(nil),                             // 50: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 51: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 52: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 53: varve.namespace.Inventories
+	(*Describe)(nil),                         // 54: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 55: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 56: varve.namespace.Census
+	(*Answer)(nil),                           // 57: varve.namespace.Answer
+	(*Located)(nil),                          // 58: varve.namespace.Located
+	(*Counted)(nil),                          // 59: varve.namespace.Counted
+	(*Fallbacks_Found)(nil),                  // 60: varve.namespace.Fallbacks.Found
+	nil,                                      // 61: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 62: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 63: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 64: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 65: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 66: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 67: varve.v1.Error
+	(Transaction_Kind)(0),                    // 68: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 69: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 70: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 71: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 72: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 73: varve.block.Block
+	(*Object)(nil),                           // 74: varve.namespace.Object
+	(Reuse)(0),                               // 75: varve.namespace.Reuse
+	(*Store)(nil),                            // 76: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 77: varve.v1.Outcome
+	(*Lease)(nil),                            // 78: varve.namespace.Lease
+	(*Header)(nil),                           // 79: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 80: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 81: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 82: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 83: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 84: varve.namespace.ListUploads
+	(Detail)(0),                              // 85: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 86: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 87: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 88: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 89: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 90: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 91: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 92: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 93: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 94: varve.namespace.Listing
+	(*varvepb.File)(nil),                     // 95: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	62,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	23,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	24,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	63,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	24,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	25,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
 	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	20,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	21,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	22,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	63,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	21,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	22,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	23,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	64,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	9,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	23,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	24,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	25,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	26,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	8,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	10,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	11,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	12,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	14,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	15,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	18,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	16,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	17,  // 23: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
-	5,   // 24: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	19,  // 25: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	64,  // 26: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	65,  // 27: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	66,  // 28: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	64,  // 29: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 30: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	67,  // 31: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	68,  // 32: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	65,  // 33: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	66,  // 34: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	64,  // 35: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	69,  // 36: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	13,  // 37: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	69,  // 38: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	70,  // 39: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	70,  // 40: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	51,  // 41: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	71,  // 42: varve.namespace.Change.change:type_name -> varve.v1.Change
-	72,  // 43: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	73,  // 44: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	74,  // 45: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	75,  // 46: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	66,  // 47: varve.namespace.Result.error:type_name -> varve.v1.Error
-	76,  // 48: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	28,  // 49: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	27,  // 50: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	77,  // 51: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	78,  // 52: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	27,  // 53: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	79,  // 54: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	32,  // 55: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	33,  // 56: varve.namespace.Query.list:type_name -> varve.namespace.List
-	53,  // 57: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	54,  // 58: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	55,  // 59: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	34,  // 60: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	35,  // 61: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	36,  // 62: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	39,  // 63: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	40,  // 64: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	41,  // 65: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	47,  // 66: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	50,  // 67: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	80,  // 68: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	81,  // 69: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	82,  // 70: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	83,  // 71: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	30,  // 72: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	37,  // 73: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	64,  // 74: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	84,  // 75: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	72,  // 76: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 77: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	19,  // 78: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	62,  // 79: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	69,  // 80: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	64,  // 81: varve.namespace.References.packs:type_name -> varve.block.Pack
-	19,  // 82: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	69,  // 83: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	69,  // 84: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	45,  // 85: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	43,  // 86: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	59,  // 87: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	64,  // 88: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	63,  // 89: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	69,  // 90: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	79,  // 91: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	43,  // 92: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	63,  // 93: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	69,  // 94: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	69,  // 95: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	63,  // 96: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	49,  // 97: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	60,  // 98: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	64,  // 99: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	61,  // 100: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	51,  // 101: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	75,  // 102: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	66,  // 103: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	57,  // 104: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	85,  // 105: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	86,  // 106: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	87,  // 107: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	58,  // 108: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	88,  // 109: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	89,  // 110: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	90,  // 111: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 112: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	42,  // 113: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	91,  // 114: varve.namespace.Answer.places:type_name -> varve.block.Place
-	48,  // 115: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	52,  // 116: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	92,  // 117: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	46,  // 118: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	93,  // 119: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	44,  // 120: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	31,  // 121: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	38,  // 122: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	94,  // 123: varve.namespace.Located.file:type_name -> varve.v1.File
-	91,  // 124: varve.namespace.Located.places:type_name -> varve.block.Place
-	73,  // 125: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	72,  // 126: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	79,  // 127: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	63,  // 128: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	79,  // 129: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	91,  // 130: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	131, // [131:131] is the sub-list for method output_type
-	131, // [131:131] is the sub-list for method input_type
-	131, // [131:131] is the sub-list for extension type_name
-	131, // [131:131] is the sub-list for extension extendee
-	0,   // [0:131] is the sub-list for field type_name
+	10,  // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	24,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	25,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	26,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	27,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	9,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	11,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	12,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	13,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	15,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	16,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	19,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	17,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	18,  // 23: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
+	8,   // 24: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
+	5,   // 25: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	20,  // 26: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	65,  // 27: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	66,  // 28: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	67,  // 29: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	65,  // 30: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 31: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	68,  // 32: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	69,  // 33: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	66,  // 34: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	67,  // 35: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	67,  // 36: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	65,  // 37: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	70,  // 38: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	14,  // 39: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	70,  // 40: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	71,  // 41: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	71,  // 42: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	52,  // 43: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	72,  // 44: varve.namespace.Change.change:type_name -> varve.v1.Change
+	73,  // 45: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	74,  // 46: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	75,  // 47: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	76,  // 48: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	67,  // 49: varve.namespace.Result.error:type_name -> varve.v1.Error
+	77,  // 50: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	29,  // 51: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	28,  // 52: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	78,  // 53: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	79,  // 54: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	28,  // 55: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	80,  // 56: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	33,  // 57: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	34,  // 58: varve.namespace.Query.list:type_name -> varve.namespace.List
+	54,  // 59: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	55,  // 60: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	56,  // 61: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	35,  // 62: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	36,  // 63: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	37,  // 64: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	40,  // 65: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	41,  // 66: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	42,  // 67: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	48,  // 68: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	51,  // 69: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	81,  // 70: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	82,  // 71: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	83,  // 72: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	84,  // 73: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	31,  // 74: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	38,  // 75: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	65,  // 76: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	85,  // 77: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	73,  // 78: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 79: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 80: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	63,  // 81: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	70,  // 82: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	65,  // 83: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 84: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	70,  // 85: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	70,  // 86: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	46,  // 87: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	44,  // 88: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	60,  // 89: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	65,  // 90: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	64,  // 91: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	70,  // 92: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	80,  // 93: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	44,  // 94: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	64,  // 95: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	70,  // 96: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	70,  // 97: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	64,  // 98: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	50,  // 99: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	61,  // 100: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	65,  // 101: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	62,  // 102: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	52,  // 103: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	76,  // 104: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	67,  // 105: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	58,  // 106: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	86,  // 107: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	87,  // 108: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	88,  // 109: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	59,  // 110: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	89,  // 111: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	90,  // 112: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	91,  // 113: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 114: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	43,  // 115: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	92,  // 116: varve.namespace.Answer.places:type_name -> varve.block.Place
+	49,  // 117: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	53,  // 118: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	93,  // 119: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	47,  // 120: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	94,  // 121: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	45,  // 122: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	32,  // 123: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	39,  // 124: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	95,  // 125: varve.namespace.Located.file:type_name -> varve.v1.File
+	92,  // 126: varve.namespace.Located.places:type_name -> varve.block.Place
+	74,  // 127: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	73,  // 128: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	80,  // 129: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	64,  // 130: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	80,  // 131: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	92,  // 132: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	133, // [133:133] is the sub-list for method output_type
+	133, // [133:133] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -5721,10 +5827,11 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Checked)(nil),
 		(*Command_Raised)(nil),
 		(*Command_Relieve)(nil),
+		(*Command_Vouch)(nil),
 		(*Command_Batch)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[22].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[27].OneofWrappers = []any{
+	file_namespacepb_commands_proto_msgTypes[23].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[28].OneofWrappers = []any{
 		(*Query_Locate)(nil),
 		(*Query_List)(nil),
 		(*Query_Describe)(nil),
@@ -5745,15 +5852,15 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListHeld)(nil),
 		(*Query_ListReferences)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[39].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[56].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[40].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

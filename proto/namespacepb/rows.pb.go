@@ -563,7 +563,10 @@ type StagedCommit struct {
 	// Paths, in order, on which it has lost. A client's transaction is checked to its end all the same, so as to list them.
 	Conflicts []string `protobuf:"bytes,16,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// An intent that cannot be read has been written behind the check, which must so begin again.
-	Recheck       bool `protobuf:"varint,65,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	Recheck bool `protobuf:"varint,65,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// The entry that ended its check, since when the stores are to be asked again; and the one that brought their answer.
+	AskedIndex    uint64 `protobuf:"varint,165,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
+	VouchedIndex  uint64 `protobuf:"varint,166,opt,name=vouched_index,json=vouchedIndex,proto3" json:"vouched_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +718,20 @@ func (x *StagedCommit) GetRecheck() bool {
 		return x.Recheck
 	}
 	return false
+}
+
+func (x *StagedCommit) GetAskedIndex() uint64 {
+	if x != nil {
+		return x.AskedIndex
+	}
+	return 0
+}
+
+func (x *StagedCommit) GetVouchedIndex() uint64 {
+	if x != nil {
+		return x.VouchedIndex
+	}
+	return 0
 }
 
 // File is a path's content from the version of its birth until the next commit to the path.
@@ -1789,6 +1806,9 @@ type Transaction struct {
 	ContestedAt uint64   `protobuf:"varint,35,opt,name=contested_at,json=contestedAt,proto3" json:"contested_at,omitempty"`
 	// The last entry that wrote a file in a long transaction.
 	Written uint64 `protobuf:"varint,120,opt,name=written,proto3" json:"written,omitempty"`
+	// While it waits to commit: its command's `ask_again`, and that entry for as long as it is `unread`.
+	AskAgain    bool   `protobuf:"varint,165,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	UnreadIndex uint64 `protobuf:"varint,166,opt,name=unread_index,json=unreadIndex,proto3" json:"unread_index,omitempty"`
 	// The upload that a spill's commit completes.
 	Completes *Object `protobuf:"bytes,110,opt,name=completes,proto3" json:"completes,omitempty"`
 	// The call that a spill's commit serves.
@@ -1963,6 +1983,20 @@ func (x *Transaction) GetContestedAt() uint64 {
 func (x *Transaction) GetWritten() uint64 {
 	if x != nil {
 		return x.Written
+	}
+	return 0
+}
+
+func (x *Transaction) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
+}
+
+func (x *Transaction) GetUnreadIndex() uint64 {
+	if x != nil {
+		return x.UnreadIndex
 	}
 	return 0
 }
@@ -2621,7 +2655,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\fraised_index\x18W \x01(\x04R\vraisedIndex\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xf1\x03\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xb9\x04\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -2642,7 +2676,10 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"staleLimit\x12!\n" +
 	"\freplanned_to\x18\x0f \x01(\fR\vreplannedTo\x12\x1c\n" +
 	"\tconflicts\x18\x10 \x03(\tR\tconflicts\x12\x18\n" +
-	"\arecheck\x18A \x01(\bR\arecheck\"\xff\x01\n" +
+	"\arecheck\x18A \x01(\bR\arecheck\x12 \n" +
+	"\vasked_index\x18\xa5\x01 \x01(\x04R\n" +
+	"askedIndex\x12$\n" +
+	"\rvouched_index\x18\xa6\x01 \x01(\x04R\fvouchedIndex\"\xff\x01\n" +
 	"\x04File\x12\x14\n" +
 	"\x05birth\x18\x01 \x01(\x04R\x05birth\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12*\n" +
@@ -2720,7 +2757,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xab\x06\n" +
+	" \x01(\x04R\x0eforTransaction\"\xed\x06\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2743,7 +2780,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"onConflict\x12\x1c\n" +
 	"\tcontested\x18\" \x03(\tR\tcontested\x12!\n" +
 	"\fcontested_at\x18# \x01(\x04R\vcontestedAt\x12\x18\n" +
-	"\awritten\x18x \x01(\x04R\awritten\x125\n" +
+	"\awritten\x18x \x01(\x04R\awritten\x12\x1c\n" +
+	"\task_again\x18\xa5\x01 \x01(\bR\baskAgain\x12\"\n" +
+	"\funread_index\x18\xa6\x01 \x01(\x04R\vunreadIndex\x125\n" +
 	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\x12\x13\n" +
 	"\x04call\x18\x9b\x01 \x01(\fR\x04call\"9\n" +
 	"\x04Kind\x12\r\n" +

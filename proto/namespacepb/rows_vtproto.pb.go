@@ -131,6 +131,8 @@ func (m *StagedCommit) CloneVT() *StagedCommit {
 	r.ClaimsChecked = m.ClaimsChecked
 	r.StaleLimit = m.StaleLimit
 	r.Recheck = m.Recheck
+	r.AskedIndex = m.AskedIndex
+	r.VouchedIndex = m.VouchedIndex
 	if rhs := m.Mend; rhs != nil {
 		tmpContainer := make([]*blockpb.PackId, len(rhs))
 		for k, v := range rhs {
@@ -557,6 +559,8 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.OnConflict = m.OnConflict
 	r.ContestedAt = m.ContestedAt
 	r.Written = m.Written
+	r.AskAgain = m.AskAgain
+	r.UnreadIndex = m.UnreadIndex
 	r.Completes = m.Completes.CloneVT()
 	if rhs := m.Pinned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1235,6 +1239,20 @@ func (m *StagedCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VouchedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VouchedIndex))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.AskedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskedIndex))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Recheck {
 		i--
@@ -2361,6 +2379,25 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreadIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadIndex))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.AskAgain {
+		i--
+		if m.AskAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Call) > 0 {
 		i -= len(m.Call)
 		copy(dAtA[i:], m.Call)
@@ -3384,6 +3421,12 @@ func (m *StagedCommit) SizeVT() (n int) {
 	if m.Recheck {
 		n += 3
 	}
+	if m.AskedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskedIndex))
+	}
+	if m.VouchedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VouchedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3876,6 +3919,12 @@ func (m *Transaction) SizeVT() (n int) {
 	l = len(m.Call)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AskAgain {
+		n += 3
+	}
+	if m.UnreadIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5715,6 +5764,44 @@ func (m *StagedCommit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recheck = bool(v != 0)
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedIndex", wireType)
+			}
+			m.AskedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AskedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 166:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchedIndex", wireType)
+			}
+			m.VouchedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VouchedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8688,6 +8775,45 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				m.Call = []byte{}
 			}
 			iNdEx = postIndex
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskAgain = bool(v != 0)
+		case 166:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadIndex", wireType)
+			}
+			m.UnreadIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

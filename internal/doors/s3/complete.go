@@ -45,6 +45,7 @@ func (r *request) completeUpload() error {
 			return s3err.GetAPIError(s3err.ErrInvalidPartOrder)
 		}
 	}
+	r.mayBeSlow()
 	change, err := r.assemble(named.Parts)
 	if err == nil {
 		if err = r.writeObject(change, nil); !noSuchKey(err) {

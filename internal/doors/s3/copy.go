@@ -111,6 +111,7 @@ func (r *request) copyObject() error {
 		if change.Blocks, change.Reuse = s.Blocks(), pb.Reuse_REUSE_COMMITTED; s.File.Version == 0 {
 			change.Reuse = pb.Reuse_REUSE_STAGED
 		}
+		r.mayBeSlow()
 		err = r.writeObject(change, nil)
 	} else {
 		err = r.stream(s, gateway.Range{Length: math.MaxUint64}, algorithm, func(b *body) error { return r.writeObject(change, b) })

@@ -101,8 +101,13 @@ func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		// A proxy may keep such a reply, and would guess for how long. An object's own Cache-Control takes this one's place.
 		w.Header().Set("Cache-Control", "no-cache")
 	}
+	defer func() {
+		if slow, is := r.w.(*slowReply); is {
+			slow.end() // Its timer must not outlive a panic.
+		}
+	}()
 	if err := r.serve(); err != nil {
-		WriteError(w, req, err)
+		WriteError(r.w, req, err)
 	}
 }
 

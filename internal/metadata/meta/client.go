@@ -51,15 +51,14 @@ func (d Doubt) Explain(err error) error {
 // Propose puts a command into a namespace's log, and returns its result, which may hold an error of its own.
 // The command may be applied more than once.
 func (c *Client) Propose(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command, doubt *Doubt) (*pb.Result, error) {
-	s := c.proposal(ns, command)
-	result, err := s.propose(ctx, command)
-	*doubt = *doubt || s.doubt
-	return result, err
+	return c.ProposeOn(ctx, ns, command, nil, doubt)
 }
 
-func (c *Client) proposal(ns *clusterpb.Namespace, command *pb.Command) *search {
+func (c *Client) proposal(ns *clusterpb.Namespace, command *pb.Command, on *Evidence) *search {
 	request := &metapb.Request{Group: ns.Id, Body: encode(command), Refusable: command.GetBatch() != nil}
-	return c.search(kindPropose, request, "namespace "+ns.Name, ns.Replicas)
+	s := c.search(kindPropose, request, "namespace "+ns.Name, ns.Replicas)
+	s.evidence = on
+	return s
 }
 
 func (s *search) propose(ctx context.Context, command *pb.Command) (*pb.Result, error) {

@@ -76,6 +76,7 @@ func (r *replica) Applied() {
 	} else if listed && !progress.NeedsUpkeep() {
 		r.server.untidy.Delete(r.group)
 	}
+	r.server.noteAsking(r.group, progress.Asking)
 	if progress.Urgent && !r.advancing.Load() {
 		r.server.prompt(r)
 	}

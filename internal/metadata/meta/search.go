@@ -32,6 +32,7 @@ type search struct {
 	request  *metapb.Request
 	name     string
 	replicas []uint64
+	evidence *Evidence
 
 	// first is an attempt that was made before the search began to run. It is always read, since it may have been applied.
 	first *attempt
@@ -83,7 +84,18 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 	hint, _ := heard.(consensus.ReplicaID)
 	var cause error
 	for attempt, pause := 1, firstPause; s.first != nil || len(s.replicas) > 0 && ctx.Err() == nil && inTime(); attempt++ {
-		reply, err := s.next(ctx, hint, timeout)
+		var to consensus.ReplicaID
+		if s.first == nil && s.evidence.old() {
+			var err error
+			if to, err = s.renew(ctx, hint, start.Add(allowed)); err != nil {
+				return err
+			}
+			if to == 0 {
+				sleep(ctx, pause)
+				continue
+			}
+		}
+		reply, err := s.next(ctx, to, hint, timeout)
 		hint = consensus.ReplicaID(reply.GetLeader())
 		s.strayed = s.strayed || reply.GetAbsent()
 		switch code := errs.Code(err); {
@@ -107,12 +119,15 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 	return s.unavailable(cause)
 }
 
-func (s *search) next(ctx context.Context, hint consensus.ReplicaID, timeout time.Duration) (*metapb.Reply, error) {
+// next asks the given replica, or else chooses one.
+func (s *search) next(ctx context.Context, to, hint consensus.ReplicaID, timeout time.Duration) (*metapb.Reply, error) {
 	if first := s.first; first != nil {
 		s.first = nil
 		return first.reply, first.err
 	}
-	s.asked = s.choose(hint)
+	if s.asked = to; to == 0 {
+		s.asked = s.choose(hint)
+	}
 	return s.ask(ctx, timeout)
 }
 

@@ -63,6 +63,8 @@ type Server struct {
 
 	replicas sync.Map // group → *replica, for namespaces
 	untidy   sync.Map // of groups
+	asking   sync.Map // likewise
+	asked    chan struct{}
 	queries  chan func()
 	looks    chan struct{} // one for each that is under way
 	prompts  chan *replica
@@ -83,6 +85,7 @@ func Open(c Config) (*Server, error) {
 	s := &Server{
 		net: c.Net, maps: c.Maps, log: c.Log,
 		queries: make(chan func(), maxWaitingQueries),
+		asked:   make(chan struct{}, 1),
 		looks:   make(chan struct{}, maxLooks),
 		prompts: make(chan *replica, maxWaitingPrompts),
 		batches: admission.NewLimiter("commits", queueDelay),

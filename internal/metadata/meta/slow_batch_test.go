@@ -23,7 +23,7 @@ func TestBatchesAreSentOnceAndAnsweredWhileSyncsAreSlowerThanAnAttempt(t *testin
 				id := &varvepb.RequestId{BirthMs: 1, Nonce: []byte(rand.Text()[:16])}
 				commit := &pb.Command{Request: id, Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{change}}}}
 				callers.Add(1)
-				g.client.Start(g.ns, &pb.Command{Op: &pb.Command_Batch{Batch: &pb.Batch{Commands: []*pb.Command{commit}}}}, func(_ *pb.Result, doubt Doubt, err error) {
+				g.client.Start(g.ns, &pb.Command{Op: &pb.Command_Batch{Batch: &pb.Batch{Commands: []*pb.Command{commit}}}}, nil, func(_ *pb.Result, doubt Doubt, err error) {
 					defer callers.Done()
 					// A refusal of the first copy is admission at work, and leaves no doubt.
 					if err != nil && doubt {

@@ -12,17 +12,17 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// Start is Propose for a small command and a caller that cannot wait, so that commands for many namespaces can leave
+// Start is ProposeOn for a small command and a caller that cannot wait, so that commands for many namespaces can leave
 // in one transport.Together. done is called once, and must not block.
-func (c *Client) Start(ns *clusterpb.Namespace, command *pb.Command, done func(*pb.Result, Doubt, error)) {
-	s := c.proposal(ns, command)
+func (c *Client) Start(ns *clusterpb.Namespace, command *pb.Command, on *Evidence, done func(*pb.Result, Doubt, error)) {
+	s := c.proposal(ns, command, on)
 	heard, _ := c.leaders.Load(ns.Id)
 	leader, _ := heard.(consensus.ReplicaID)
 	finish := func() {
 		result, err := s.propose(context.Background(), command)
 		done(result, s.doubt, err)
 	}
-	if leader == 0 || c.net.Suspect(leader.Peer().Node) {
+	if leader == 0 || on.old() || c.net.Suspect(leader.Peer().Node) {
 		go finish()
 		return
 	}

@@ -12,7 +12,7 @@ import (
 // A gateway may be paused between a reply and its reading, for longer than a search may take.
 func TestAReplyThatHasComeIsReadThoughNoTimeIsLeft(t *testing.T) {
 	command := &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}
-	s := (&Client{}).proposal(&clusterpb.Namespace{Id: 1, Replicas: []uint64{1}}, command)
+	s := (&Client{}).proposal(&clusterpb.Namespace{Id: 1, Replicas: []uint64{1}}, command, nil)
 	s.first = &attempt{reply: &metapb.Reply{Body: encode(&pb.Result{More: true})}}
 	over, cancel := context.WithCancel(t.Context())
 	cancel()

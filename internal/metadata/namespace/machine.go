@@ -10,6 +10,7 @@ package namespace
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -77,6 +78,8 @@ type Progress struct {
 	DueMs, AdvanceMs uint64
 	// Mending says that a commit waits for the packs that a Survey names to be rewritten, and gives up after some Advances.
 	Mending bool
+	// Asking says that a commit waits for the stores' word, and Questions finds it.
+	Asking bool
 
 	// Packs may be in need, which Inspect finds, while TroubleIndex is above MendedIndex or there are FaultyPacks.
 	TroubleIndex, MendedIndex, FaultyPacks uint64
@@ -115,7 +118,8 @@ func (m *Machine) Progress() Progress {
 		p.LeasesDueMs = m.leases.dueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0
 		p.DueMs, p.AdvanceMs = collectionTimes(h)
-		p.Urgent = len(h.Working) > 0 || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && (h.StagedCommit != nil || len(h.Committing) > 0)
+		p.Urgent = len(h.Working) > 0 || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
+		p.Asking = awaitsVouch(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
 		p.Raising, p.Relieving = h.RaisedIndex != 0, h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
 		if h.RecodableBytes > 0 && recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
@@ -260,6 +264,8 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 		return s.raised(op.Raised)
 	case *pb.Command_Relieve:
 		return s.relieve(op.Relieve.GetKeys())
+	case *pb.Command_Vouch:
+		return s.vouch(op.Vouch)
 	case *pb.Command_Checked:
 		return s.checked(op.Checked)
 	case *pb.Command_TellStores:

@@ -54,13 +54,16 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	if commit.Unconfirmed != nil {
 		return s.refuseUnconfirmed(lease, options, commit.Unconfirmed)
 	}
-	if result := s.commitAtOnce(lease, options); result != nil {
+	if result := s.commitAtOnce(lease, options, commit.Unread); result != nil {
 		return result
 	}
 	if len(s.header.Committing) >= maxCommitting {
 		return failed(errs.New(errs.Overloaded, "too many large commits are waiting; nothing was applied"))
 	}
 	t.Commit, s.header.Committing = options, append(s.header.Committing, lease.Id)
+	if t.AskAgain = commit.AskAgain; commit.Unread {
+		t.UnreadIndex = s.index
+	}
 	return failed(errStillChecking())
 }
 
@@ -89,7 +92,7 @@ func (s step) dropUnusedSpill(commit *pb.CommitTransaction) {
 }
 
 // commitAtOnce is nil if the transaction needs more than this entry.
-func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions) *pb.Result {
+func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unread bool) *pb.Result {
 	t, l, b := lease.Transaction, &pb.StagedCommit{Lease: lease.Id}, s.budget()
 	if t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 {
 		return nil // Its fingerprint is not complete.
@@ -103,7 +106,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions) *pb.
 	}
 	if done := s.check(l, lease, b); hasLost(l, t) {
 		return s.lose(lease, l)
-	} else if !done || s.meetsTooMuch(s.intendedPaths(lease.Id)) {
+	} else if !done || unread || s.meetsTooMuch(s.intendedPaths(lease.Id)) {
 		return nil
 	}
 	if s.holdsUp(s.intendedPaths(lease.Id)) {
@@ -175,6 +178,7 @@ func (s step) conclude(lease *pb.Lease, result *pb.Result) {
 func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
 	s.recordLate(lease.Transaction.Commit.RequestId, result)
 	lease.Transaction.Commit, s.header.Committing = nil, without(s.header.Committing, lease.Id)
+	lease.Transaction.AskAgain, lease.Transaction.UnreadIndex = false, 0
 	s.leases.renew(lease, s.header.LoggedMs)
 	if l := s.header.StagedCommit; l.GetLease() == lease.Id && l.Version == 0 {
 		s.header.StagedCommit = nil
@@ -198,8 +202,8 @@ func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.Comm
 // advanceStagedCommit does a piece of the staged commit, or starts the next.
 func (s step) advanceStagedCommit() {
 	h := s.header
-	if h.StagedCommit == nil {
-		ready := slices.IndexFunc(h.Committing, func(id uint64) bool { return len(s.leases.open[id].Transaction.Jobs) == 0 })
+	if s.prejudgeUnread(); h.StagedCommit == nil {
+		ready := slices.IndexFunc(h.Committing, s.readyForCheck)
 		if ready < 0 {
 			return
 		}
@@ -218,7 +222,7 @@ func (s step) advanceStagedCommit() {
 	switch done := s.check(l, lease, s.budget()); {
 	case hasLost(l, t):
 		s.lose(lease, l)
-	case done && s.refuseEmpty(lease) == nil:
+	case done && s.refuseEmpty(lease) == nil && s.vouchedFor(l, t):
 		s.publish(lease, l, t.Commit)
 	case len(l.Mend) > 0 && h.LoggedMs > l.StalledMs+mendPatienceMs:
 		s.conclude(lease, failed(errs.New(errs.Unavailable,

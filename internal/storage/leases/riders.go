@@ -11,8 +11,13 @@ import (
 
 // Propose is meta.Client.Propose, with whatever the namespace's leases need riding along.
 func (k *Keeper) Propose(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command, doubt *meta.Doubt) (*pb.Result, error) {
+	return k.ProposeOn(ctx, ns, command, nil, doubt)
+}
+
+// ProposeOn is the same for meta.Client.ProposeOn.
+func (k *Keeper) ProposeOn(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command, on *meta.Evidence, doubt *meta.Doubt) (*pb.Result, error) {
 	answered := k.Attach(ns, command)
-	result, err := k.meta.Propose(ctx, ns, command, doubt)
+	result, err := k.meta.ProposeOn(ctx, ns, command, on, doubt)
 	answered(result)
 	return result, err
 }

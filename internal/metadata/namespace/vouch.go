@@ -1,0 +1,98 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// A commit that waits in the log may outlast its gateway and its client, and what the stores said before it began to wait
+// grows old. So the log puts up to two questions, which its leader takes to the stores and answers with a Vouch (rule 3).
+//
+// The first is for a commit that is unread: are all its bytes sound? That may take hours, so it comes before the commit's turn,
+// and holds up nobody. The second follows the turn and the check: are they still there?
+
+// Question is what a waiting commit needs to hear from the stores.
+type Question struct {
+	Lease, AskedIndex uint64
+	Transaction       string
+	// Unread is set for the first question. Ours then says that the commit may also put back files of its base.
+	Unread, Ours bool
+}
+
+// Questions returns those that are open.
+func Questions(rows *tables.Reader) (open []Question) {
+	h := &pb.Header{}
+	rows.Get(tableKey(tableHeader), h)
+	for _, id := range h.Committing {
+		lease := &pb.Lease{}
+		rows.Get(numberKey(tableLeases, id), lease)
+		switch t, l := lease.Transaction, h.StagedCommit; {
+		case t.GetUnreadIndex() != 0 && len(t.Jobs) == 0:
+			open = append(open, Question{Lease: id, AskedIndex: t.UnreadIndex, Transaction: t.Ref, Unread: true, Ours: t.OnConflict == "ours"})
+		case l.GetLease() == id && awaitsVouch(l):
+			open = append(open, Question{Lease: id, AskedIndex: l.AskedIndex, Transaction: t.GetRef()})
+		}
+	}
+	return open
+}
+
+func awaitsVouch(l *pb.StagedCommit) bool { return l.GetAskedIndex() != 0 && l.VouchedIndex == 0 }
+
+func (m *Machine) unread(lease uint64) bool {
+	return m.leases.open[lease].GetTransaction().GetUnreadIndex() != 0
+}
+
+func (m *Machine) readyForCheck(lease uint64) bool {
+	return len(m.leases.open[lease].GetTransaction().GetJobs()) == 0 && !m.unread(lease)
+}
+
+// commitCanAdvance reports whether some waiting commit needs more than the stores' word.
+func (m *Machine) commitCanAdvance() bool {
+	if l := m.header.StagedCommit; l != nil {
+		return !awaitsVouch(l)
+	}
+	return slices.ContainsFunc(m.header.Committing, func(lease uint64) bool { return !m.unread(lease) })
+}
+
+// prejudgeUnread spares the reading for a commit that is decided without it, as a repeat is once its first attempt has a version.
+func (s step) prejudgeUnread() {
+	for _, id := range slices.Clone(s.header.Committing) {
+		if lease := s.leases.open[id]; s.unread(id) && len(lease.Transaction.Jobs) == 0 {
+			s.prejudgeTransaction(lease, lease.Transaction.Commit)
+		}
+	}
+}
+
+// vouchedFor reports whether a commit that has been checked may be published, and else puts the second question. An answer
+// need not be followed at once by the last entry, so it holds only as long as the leader that brought it.
+func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
+	if !t.AskAgain || l.VouchedIndex != 0 && l.VouchedIndex >= s.header.OtherClockIndex {
+		return true
+	}
+	if !awaitsVouch(l) {
+		l.AskedIndex, l.VouchedIndex = s.index, 0
+	}
+	return false
+}
+
+func (s step) vouch(v *pb.Vouch) *pb.Result {
+	lease, l := s.leases.open[v.GetLease()], s.header.StagedCommit
+	t := lease.GetTransaction()
+	first := s.unread(v.GetLease()) && t.UnreadIndex == v.AskedIndex
+	second := t.GetCommit() != nil && awaitsVouch(l) && l.Lease == v.Lease && l.AskedIndex == v.AskedIndex
+	switch {
+	case !first && !second:
+		return &pb.Result{}
+	case v.Unconfirmed != nil:
+		s.refuseUnconfirmed(lease, t.Commit, v.Unconfirmed)
+	case first:
+		t.UnreadIndex = 0
+		s.leases.renew(lease, s.header.LoggedMs)
+	default:
+		l.VouchedIndex = s.index
+	}
+	s.advanceStagedCommit()
+	return &pb.Result{}
+}

@@ -1,0 +1,71 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// spillUnread is spill for a commit whose bytes the stores have yet to read.
+func (b *rig) spillUnread(changes ...*pb.Change) spilled {
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000}}}).Outcome.Transaction
+	b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Transaction: ref, Changes: changes}}}), 0)
+	commit := &pb.CommitTransaction{Transaction: ref, AskAgain: true, Unread: true}
+	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}
+	b.wantCode(b.apply(s.commit).Error, errs.Unknown)
+	return s
+}
+
+// question advances until the leader would stop, and returns the answer that the commit then waits for.
+func (s spilled) question(unread bool) *pb.Vouch {
+	s.t.Helper()
+	for s.advance(); s.machine.Progress().Urgent; {
+		s.advance()
+	}
+	lease := s.machine.leases.open[s.machine.header.Committing[0]]
+	asked := lease.Transaction.UnreadIndex
+	if !unread {
+		asked = s.machine.header.StagedCommit.GetAskedIndex()
+	}
+	if asked == 0 || !s.machine.Progress().Asking || !s.apply(s.commit).Error.GetInProgress() {
+		s.t.Fatalf("the commit does not wait for the stores: %v", lease)
+	}
+	return &pb.Vouch{Lease: lease.Id, AskedIndex: asked}
+}
+
+func (s spilled) vouch(v *pb.Vouch) { s.apply(&pb.Command{Op: &pb.Command_Vouch{Vouch: v}}) }
+
+func TestAnUnreadCommitHoldsUpNobodyAndIsPublishedOnlyOnTheStoresLastWord(t *testing.T) {
+	b := newRig(t)
+	b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
+	b.commit(thousandPuts("a/", "first")...)
+	s := b.spillUnread(wholeFolder(cp("a/", "b/", false)))
+	first := s.question(true)
+	b.wantVersion(b.spill(wholeFolder(cp("a/", "c/", false))).finish(func(int) {}), 2)
+	s.vouch(first)
+	second := s.question(false)
+	s.vouch(first)
+	b.wantVersion(b.commit(put("a/1", "later")), 3)
+	s.question(false)
+	s.vouch(second)
+	b.wantVersion(b.apply(s.commit), 4)
+}
+
+func TestACommitEndsIfItsStoresDoNotConfirmIt(t *testing.T) {
+	for _, unread := range []bool{true, false} {
+		b := newRig(t)
+		b.commit(put("a", "first"))
+		s := b.spillUnread(cp("a", "b", false))
+		v := s.question(true)
+		if !unread {
+			s.vouch(v)
+			v = s.question(false)
+		}
+		v.Unconfirmed = errs.New(errs.Damaged, "it has rotted")
+		s.vouch(v)
+		if e := b.apply(s.commit).Error; e.GetCode() != errs.Damaged || !e.Settled || b.machine.Progress().Asking || b.machine.header.Head != 1 {
+			t.Fatalf("got %v and %v", e, b.machine.Progress())
+		}
+	}
+}

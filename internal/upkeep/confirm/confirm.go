@@ -1,0 +1,180 @@
+// Package confirm asks the stores about the bytes that a commit names (rule 3): for a gateway before it proposes one, and for a
+// namespace's leader while one waits in the log.
+//
+// The stores read their own shards and check the sums, so no bytes cross the network. What they lack is reported, and so repaired.
+package confirm
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// FewBytes, in at most fewPacks, can be read while a client waits, also from one disk that must seek.
+	FewBytes = block.MaxBytes
+	fewPacks = 128
+	// maxLooks bounds how often one page of references is looked up, each time after stores have said that they lack some shards.
+	maxLooks = 3
+	// maxRemembered bounds the packs that a walk knows it has had read. Beyond that it may have some read twice.
+	maxRemembered = 64 << 10
+)
+
+// Asker puts the questions. Each method says why the first reference that cannot be read is not to be published.
+type Asker struct {
+	Meta  *meta.Client
+	Packs *packs.Packs
+}
+
+// Few has the stores read all of some references, unless they are too many to wait for. Then it confirms nothing.
+func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, many bool, err error) {
+	w := &walk{Asker: a, ns: ns, choose: func(page *pb.References) int {
+		n, bytes := firstFew(page.Packs)
+		if many = page.More || len(page.Jobs) > 0 || n < len(page.Packs); many {
+			page.Packs = nil
+		}
+		return bytes
+	}}
+	_, unconfirmed, err = w.page(ctx, asked)
+	return unconfirmed, many, err
+}
+
+// Present asks whether the stores have some references, however many, and has them read the first few.
+func (a Asker) Present(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
+	w := &walk{Asker: a, ns: ns, mayAskAll: true}
+	w.choose = func(page *pb.References) (bytes int) {
+		if w.pages == 0 {
+			_, bytes = firstFew(page.Packs)
+		}
+		return bytes
+	}
+	return w.all(ctx, asked.CloneVT())
+}
+
+// sound has the stores read all of some references, however long that takes.
+func (a Asker) sound(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
+	w := &walk{Asker: a, ns: ns, patient: true, read: map[packKey]bool{}, choose: func(*pb.References) int { return math.MaxInt }}
+	return w.all(ctx, asked.CloneVT())
+}
+
+// Readable reports whether some packs that have no rows yet can be read, and has the stores read the first few.
+func (a Asker) Readable(ctx context.Context, ns *clusterpb.Namespace, written []*blockpb.Pack) bool {
+	_, bytes := firstFew(written)
+	return !slices.ContainsFunc(a.Packs.ConfirmReadable(ctx, ns.Id, written, bytes), unreadable)
+}
+
+func unreadable(s packs.Standing) bool { return !s.Readable() }
+
+func firstFew(all []*blockpb.Pack) (n, bytes int) {
+	for ; n < min(len(all), fewPacks) && bytes+int(all[n].Size) <= FewBytes; n++ {
+		bytes += int(all[n].Size)
+	}
+	return n, bytes
+}
+
+// walk goes through references, a page at a time.
+type walk struct {
+	Asker
+	ns *clusterpb.Namespace
+	// choose returns how many bytes of a page's first packs the stores are to read.
+	choose func(*pb.References) int
+	// pages counts those that have been confirmed.
+	pages     uint64
+	mayAskAll bool
+	// patient asks the log again, for as long as its context lasts.
+	patient bool
+	// read, unless nil, has packs that need no second question. A million small files lie in few, and each page names those again.
+	read map[packKey]bool
+}
+
+type packKey struct{ lease, writer, number uint64 }
+
+func keyOf(p *blockpb.Pack) packKey { return packKey{p.Id.Lease, p.Id.Writer, p.Id.Number} }
+
+// all goes to the last page. Millions of small files take long to look up. So once it has spent as many pages as all the
+// namespace's packs would fill, it may ask about those instead, and then goes on only if one of them cannot be read.
+func (w *walk) all(ctx context.Context, asked *pb.ListReferences) (*errs.Error, error) {
+	for {
+		page, unconfirmed, err := w.page(ctx, asked)
+		// The pages so far may have taken hours, and are not given up for one query.
+		for w.patient && err != nil && pause(ctx) {
+			page, unconfirmed, err = w.page(ctx, asked)
+		}
+		if unconfirmed != nil || err != nil {
+			return unconfirmed, err
+		}
+		if w.mayAskAll && page.More && w.pages >= page.PagesOfAll {
+			w.mayAskAll = false
+			if unconfirmed, err := w.all(ctx, &pb.ListReferences{Of: pb.ListReferences_OF_ALL}); unconfirmed == nil || err != nil {
+				return nil, err
+			}
+		}
+		if !page.More {
+			return nil, nil
+		}
+		asked.Changes, asked.From, asked.FromBlock, asked.FromPack = asked.Changes[page.ChangesDone:], page.From, page.FromBlock, page.FromPack
+	}
+}
+
+// page tells the log of the shards that stores lack, which has them rebuilt, and then looks again: they may only have
+// been collected, after their blocks had moved.
+func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.References, *errs.Error, error) {
+	for look := 1; ; look++ {
+		answer, _, err := w.Meta.Query(ctx, w.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}})
+		if err != nil {
+			return nil, nil, err
+		}
+		page := answer.References
+		w.dropRead(page)
+		readBytes := w.choose(page)
+		standings := w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Packs, readBytes)
+		var lacking []block.ShardName
+		for i := range standings {
+			if lacking = append(lacking, standings[i].Lacking(w.ns.Id)...); w.read != nil && standings[i].Readable() {
+				w.read[keyOf(page.Packs[i])] = true
+			}
+		}
+		if len(lacking) == 0 || look == maxLooks {
+			if i := slices.IndexFunc(standings, unreadable); i >= 0 {
+				return page, errUnconfirmed(page.Paths[i], standings[i].Lost()), nil
+			}
+			w.pages++
+			return page, nil, nil
+		}
+		if _, err := w.Packs.Report(ctx, w.ns.Id, lacking); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+func (w *walk) dropRead(page *pb.References) {
+	if len(w.read) > maxRemembered {
+		clear(w.read)
+	}
+	kept := 0
+	for i, pack := range page.Packs {
+		if !w.read[keyOf(pack)] {
+			page.Packs[kept], page.Paths[kept] = pack, page.Paths[i]
+			kept++
+		}
+	}
+	page.Packs, page.Paths = page.Packs[:kept], page.Paths[:kept]
+}
+
+func errUnconfirmed(path string, lost bool) *errs.Error {
+	err := errs.New(errs.Unavailable, "too few of the stores of %q confirm that they have it; nothing was applied", path)
+	if lost {
+		err = errs.New(errs.Damaged, "%q has lost more than its protection covers; nothing was applied", path)
+	}
+	err.Paths = []*varvepb.PathVersion{{Path: path}}
+	return err
+}

@@ -1,0 +1,119 @@
+package confirm
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	// lookEvery is for what no entry tells of, such as the end of this node's lead.
+	lookEvery  = time.Second
+	retryPause = 100 * time.Millisecond
+)
+
+// Leader answers the questions of the namespaces that a node leads. It keeps nothing that must last: the next leader begins
+// the open ones again.
+type Leader struct {
+	asker   Asker
+	maps    *cluster.Cache
+	server  *meta.Server
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start returns a Leader that works until it is closed.
+func Start(net *transport.Net, maps *cluster.Cache, client *meta.Client, server *meta.Server) *Leader {
+	ctx, stop := context.WithCancel(context.Background())
+	l := &Leader{asker: Asker{client, packs.NewUnhurried(net, maps)}, maps: maps, server: server, stop: stop}
+	l.running.Go(func() { l.run(ctx) })
+	return l
+}
+
+// Close must come before the server's.
+func (l *Leader) Close() {
+	l.stop()
+	l.running.Wait()
+}
+
+// run works on each question for as long as it is open, and side by side, since one may take hours.
+func (l *Leader) run(ctx context.Context) {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for working := map[meta.Question]context.CancelFunc{}; ; {
+		open := l.server.Questions()
+		for q, cancel := range working {
+			if !slices.Contains(open, q) {
+				cancel()
+				delete(working, q)
+			}
+		}
+		for _, q := range open {
+			if working[q] == nil {
+				ctx, cancel := context.WithCancel(ctx)
+				working[q] = cancel
+				l.running.Go(func() { l.answer(ctx, q) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.server.Asked():
+		case <-ticker.C:
+		}
+	}
+}
+
+func (l *Leader) answer(ctx context.Context, q meta.Question) {
+	var vouch *pb.Vouch
+	for again := true; again; again = pause(ctx) {
+		ns := l.maps.Map().NamespaceByID(q.Group)
+		if ns == nil {
+			continue
+		}
+		// The answer to the first question keeps, since the second follows it.
+		if vouch == nil || !q.Unread {
+			var err error
+			// Stores that were not waited for have said nothing against the commit.
+			if vouch, err = l.ask(ctx, ns, q); err != nil || ctx.Err() != nil {
+				vouch = nil
+				continue
+			}
+		}
+		var on *meta.Evidence
+		if !q.Unread {
+			on = &meta.Evidence{Heard: time.Now(), Holds: func(context.Context) bool { return false }}
+		}
+		if _, err := l.asker.Meta.ProposeOn(ctx, ns, &pb.Command{Op: &pb.Command_Vouch{Vouch: vouch}}, on, new(meta.Doubt)); err == nil {
+			return
+		}
+	}
+}
+
+func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q meta.Question) (vouch *pb.Vouch, err error) {
+	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
+	intents := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction}
+	if !q.Unread {
+		vouch.Unconfirmed, err = l.asker.Present(ctx, ns, intents)
+	} else if vouch.Unconfirmed, err = l.asker.sound(ctx, ns, intents); q.Ours && vouch.Unconfirmed == nil && err == nil {
+		vouch.Unconfirmed, err = l.asker.sound(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction})
+	}
+	return vouch, err
+}
+
+// pause reports whether to try again.
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryPause):
+	}
+	return ctx.Err() == nil
+}
