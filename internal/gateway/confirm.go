@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -53,7 +54,7 @@ func (p *Publish) readBack(uploaded []*blockpb.Pack) (rotten []bool) {
 		return rotten
 	}
 	early := uploaded[:min(p.upload.early, len(uploaded))]
-	for i, standing := range p.g.packs.ConfirmReadable(p.ctx, p.ns.Id, early, readBackUploadBytes) {
+	for i, standing := range p.g.packs.ConfirmReadable(p.ctx, p.ns.Id, early, math.MaxInt) {
 		rotten[i] = !standing.Readable() || len(standing.Lacking(p.ns.Id)) > 0
 	}
 	return rotten
@@ -66,12 +67,12 @@ func (p *Publish) staging() bool {
 
 // confirmPiece asks about the blocks that the piece reuses. What a spill copies can wait for its commit, but a skipped
 // block cannot, since its sender can still send it. It reports whether they were too many for the stores to read.
-func (p *Publish) confirmPiece(spills bool) (unread bool, err error) {
+func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error) {
 	if p.to.Hold {
 		return false, nil
 	}
 	if p.upload != nil && len(p.upload.skipped) > 0 {
-		if unread, err = p.confirm(&pb.ListReferences{Changes: []*pb.Change{{Blocks: p.upload.skipped}}}, true); err != nil {
+		if unread, err = p.confirm(r, &pb.ListReferences{Changes: []*pb.Change{{Blocks: p.upload.skipped}}}, true); err != nil {
 			return false, err
 		}
 		if p.unconfirmed != nil {
@@ -91,15 +92,17 @@ func (p *Publish) confirmPiece(spills bool) (unread bool, err error) {
 	if len(reusing) == 0 || spills {
 		return unread, nil
 	}
-	many, err := p.confirm(&pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing}, p.to.Transaction != "")
+	many, err := p.confirm(r, &pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing}, p.to.Transaction != "")
 	return unread || many, err
 }
 
-// confirm has the stores read some references if they are few. Of many, they are asked only whether they have them, and that only if
-// the question cannot be left to the log.
-func (p *Publish) confirm(asked *pb.ListReferences, now bool) (many bool, err error) {
+// confirm has the stores read some references if they are few. Many are left to the commit's wait in the log, which a write to a branch
+// does not have. With `now`, the stores are asked meanwhile whether they have them.
+func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (many bool, err error) {
 	switch p.unconfirmed, many, err = p.g.asker.Few(p.ctx, p.ns, asked); {
 	case err != nil:
+	case many && names.IsName(p.to.Transaction):
+		err = p.awaitReading(r, asked)
 	case many && now:
 		p.unconfirmed, err = p.g.asker.Present(p.ctx, p.ns, asked)
 	case !many:

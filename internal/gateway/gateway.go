@@ -76,11 +76,12 @@ type Gateway struct {
 	meter     *meter
 	stopMeter context.CancelFunc
 	records   *records
+	readings  readings
 
 	commits, reads *admission.Limiter
 	refusals       struct{ buffers, staging, stalled atomic.Uint64 }
 
-	leaseLife, transactionLife time.Duration
+	leaseLife, transactionLife, readingPatience time.Duration
 	// outages has an outage for the ID of each namespace that was last found without a leader.
 	outages sync.Map
 	// clocks has a *clock for each namespace's ID.
@@ -119,6 +120,8 @@ func New(c Config) *Gateway {
 		packs:            packs.New(c.Net, c.Maps, buffers),
 		leases:           leases.NewKeeper(c.Meta, leaseLife, c.Log),
 		leaseLife:        leaseLife,
+		readings:         readings{open: map[readingKey]*reading{}},
+		readingPatience:  progressPatience,
 		smallCluster:     c.SmallCluster,
 		cores:            c.Cores,
 		transactionLife:  cmp.Or(c.TransactionLife, defaultTransactionLife),

@@ -81,6 +81,7 @@ type Publish struct {
 	// unconfirmed says why the stores do not vouch for what it reuses.
 	unconfirmed *errs.Error
 	grounds     grounds
+	readings    []*reading
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
 
@@ -187,7 +188,9 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	w := write{began: time.Now(), ns: p.ns, id: options.GetRequestId()}
 	work := p.g.commits.Begin(p.flow)
 	outcome, err := p.commit(options, &w)
-	work.End(served(err))
+	if work.End(served(err)); errs.From(err, "").GetInProgress() {
+		p.readings = nil // They are left for the next attempt.
+	}
 	return outcome, p.g.records.write(p.ctx, w, outcome, err)
 }
 
@@ -201,7 +204,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	}
 	w.id, options = r.id, logged(p.ctx, options)
 	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.writtenBytes > readBackUploadBytes)
-	unread, err := p.confirmPiece(spills)
+	unread, err := p.confirmPiece(r, spills)
 	if err != nil {
 		return nil, err
 	}
@@ -309,7 +312,7 @@ func ownFailure(err error) error {
 }
 
 func (p *Publish) spillPiece() error {
-	if _, err := p.confirmPiece(true); err != nil {
+	if _, err := p.confirmPiece(nil, true); err != nil {
 		return err
 	}
 	piece, err := p.takePiece()
@@ -339,6 +342,9 @@ func (p *Publish) Close() {
 	}
 	if p.spill != nil {
 		p.spill.release()
+	}
+	for _, r := range p.readings {
+		p.g.readings.end(r)
 	}
 	p.leave()
 	p.g.changes.Give(p.flow, p.changeBytes)

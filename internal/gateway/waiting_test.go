@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -25,10 +26,11 @@ func TestNoLargeCommitIsPublishedOnRotInItsLastFile(t *testing.T) {
 	r.rotCopies(data[wholeBlock-100:])
 	// Whichever comes first finds the rot, so each run tries them in another order.
 	for name, commit := range map[string]func() error{
-		"a move":        func() error { return r.change("", copyOf("sound/", "moved/", true)) },
-		"a rollback":    func() error { return r.change("", restoreOf("old/", "v2")) },
-		"a transaction": func() error { return r.merge(ref, "") },
-		"a merge":       func() error { return r.merge(branch, "ours") },
+		"a move":             func() error { return r.change("", copyOf("sound/", "moved/", true)) },
+		"a rollback":         func() error { return r.change("", restoreOf("old/", "v2")) },
+		"a transaction":      func() error { return r.merge(ref, "") },
+		"a copy on a branch": func() error { return r.change(branch, copyOf("sound/", "late/", false)) },
+		"a merge":            func() error { return r.merge(branch, "ours") },
 	} {
 		if err := commit(); !errs.Is(err, errs.Damaged) || r.describe().Head != 3 {
 			t.Fatalf("%s got %v, and the head is %d", name, err, r.describe().Head)
@@ -37,6 +39,28 @@ func TestNoLargeCommitIsPublishedOnRotInItsLastFile(t *testing.T) {
 	r.put(Destination{}, "again", data)
 	must(t, r.merge(ref, ""))
 	r.wantFile("staged/z", data)
+}
+
+func TestALargeCopyOnABranchGoesOnBeingReadBetweenItsClientsAttempts(t *testing.T) {
+	t.Parallel()
+	r, data := newRig(t, &varvepb.Settings{Protection: new(block.Replicated)}, 0), random(wholeBlock)
+	r.put(Destination{}, "old/a", random(block.MaxBytes))
+	r.put(Destination{}, "old/z", data)
+	to := Destination{Transaction: r.beginRef("branch")}
+	clock, err := r.readClock(t.Context(), r.maps.Map().Namespace(tiles))
+	must(t, err)
+	r.readingPatience = time.Nanosecond
+	options, attempts := &varvepb.CommitOptions{RequestId: clock.mint()}, 0
+	r.eventually("the copy is acknowledged", func() bool {
+		_, err := r.publish(to, options, &pb.Change{Change: copyOf("old/", "new/", false)}, nil)
+		if attempts++; err != nil && !errs.From(err, "").InProgress {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+	must(t, r.merge(to.Transaction, ""))
+	r.wantFile("new/z", data)
+	t.Log(attempts, "attempts")
 }
 
 func TestAnUploadWhoseFirstBlockRotsUnseenIsNotAcknowledged(t *testing.T) {
@@ -65,7 +89,7 @@ func TestACommitThatWaitsForAnElectionAsksItsStoresAgain(t *testing.T) {
 		must(r.t, err)
 		r.t.Cleanup(p.Close)
 		must(r.t, p.Add(copyOf("a", "b", false), nil))
-		_, err = p.confirmPiece(false)
+		_, err = p.confirmPiece(nil, false)
 		must(r.t, err)
 		return p
 	}

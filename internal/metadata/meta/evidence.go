@@ -52,7 +52,7 @@ func (s *search) renew(ctx context.Context, hint consensus.ReplicaID, deadline t
 		return to, nil
 	}
 	if !s.evidence.Holds(ctx) {
-		return 0, errs.New(errs.Unavailable, "the commit had to wait, and its stores no longer confirm its bytes; nothing was applied")
+		return 0, errs.New(errs.Unavailable, "the commit had to wait, and its bytes could not be confirmed again; nothing was applied")
 	}
 	s.evidence.Heard = time.Now()
 	return to, nil

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
+	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
@@ -108,6 +109,7 @@ func (r *rig) startServer(id uint32) {
 	must(r.t, err)
 	r.servers[id] = server
 	r.t.Cleanup(func() { _ = server.Close() })
+	r.t.Cleanup(confirm.Start(r.mesh.Net(id), r.maps, meta.NewClient(r.mesh.Net(id), r.maps), server).Close)
 }
 
 func (r *rig) stopServer(id uint32) {

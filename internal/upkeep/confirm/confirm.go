@@ -33,6 +33,8 @@ const (
 type Asker struct {
 	Meta  *meta.Client
 	Packs *packs.Packs
+	// patient asks the log again, for as long as its context lasts.
+	patient bool
 }
 
 // Few has the stores read all of some references, unless they are too many to wait for. Then it confirms nothing.
@@ -60,9 +62,9 @@ func (a Asker) Present(ctx context.Context, ns *clusterpb.Namespace, asked *pb.L
 	return w.all(ctx, asked.CloneVT())
 }
 
-// sound has the stores read all of some references, however long that takes.
-func (a Asker) sound(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
-	w := &walk{Asker: a, ns: ns, patient: true, read: map[packKey]bool{}, choose: func(*pb.References) int { return math.MaxInt }}
+// Sound has the stores read all of some references, however long that takes.
+func (a Asker) Sound(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
+	w := &walk{Asker: a, ns: ns, read: map[packKey]bool{}, choose: func(*pb.References) int { return math.MaxInt }}
 	return w.all(ctx, asked.CloneVT())
 }
 
@@ -90,8 +92,6 @@ type walk struct {
 	// pages counts those that have been confirmed.
 	pages     uint64
 	mayAskAll bool
-	// patient asks the log again, for as long as its context lasts.
-	patient bool
 	// read, unless nil, has packs that need no second question. A million small files lie in few, and each page names those again.
 	read map[packKey]bool
 }

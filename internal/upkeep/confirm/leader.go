@@ -2,6 +2,7 @@ package confirm
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	// lookEvery is for what no entry tells of, such as the end of this node's lead.
 	lookEvery  = time.Second
 	retryPause = 100 * time.Millisecond
+	// leastReadLife outlasts the entries between the two questions, unless the commit has to wait.
+	leastReadLife = time.Second
 )
 
 // Leader answers the questions of the namespaces that a node leads. It keeps nothing that must last: the next leader begins
@@ -28,12 +31,18 @@ type Leader struct {
 	server  *meta.Server
 	stop    context.CancelFunc
 	running sync.WaitGroup
+
+	mu sync.Mutex
+	// readUntil says for how long the last read-back of a commit holds.
+	readUntil map[commit]time.Time
 }
 
+type commit struct{ group, lease uint64 }
+
 // Start returns a Leader that works until it is closed.
-func Start(net *transport.Net, maps *cluster.Cache, client *meta.Client, server *meta.Server) *Leader {
+func Start(net *transport.Net, cache *cluster.Cache, client *meta.Client, server *meta.Server) *Leader {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Leader{asker: Asker{client, packs.NewUnhurried(net, maps)}, maps: maps, server: server, stop: stop}
+	l := &Leader{asker: Asker{client, packs.NewUnhurried(net, cache), true}, maps: cache, server: server, stop: stop, readUntil: map[commit]time.Time{}}
 	l.running.Go(func() { l.run(ctx) })
 	return l
 }
@@ -100,13 +109,34 @@ func (l *Leader) answer(ctx context.Context, q meta.Question) {
 
 func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q meta.Question) (vouch *pb.Vouch, err error) {
 	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
-	intents := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction}
-	if !q.Unread {
-		vouch.Unconfirmed, err = l.asker.Present(ctx, ns, intents)
-	} else if vouch.Unconfirmed, err = l.asker.sound(ctx, ns, intents); q.Ours && vouch.Unconfirmed == nil && err == nil {
-		vouch.Unconfirmed, err = l.asker.sound(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction})
+	intents, began := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction}, time.Now()
+	if q.Unread || !l.lastReadHolds(q) {
+		if vouch.Unconfirmed, err = l.asker.Sound(ctx, ns, intents); q.Ours && vouch.Unconfirmed == nil && err == nil {
+			vouch.Unconfirmed, err = l.asker.Sound(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction})
+		}
+		if vouch.Unconfirmed != nil || err != nil || ctx.Err() != nil {
+			return vouch, err
+		}
+		if l.noteRead(q, time.Since(began)); q.Unread || time.Since(began) < retryPause {
+			return vouch, nil
+		}
 	}
+	vouch.Unconfirmed, err = l.asker.Present(ctx, ns, intents)
 	return vouch, err
+}
+
+// noteRead lets a read-back hold for as long as it took. Another would leave its own first bytes unread for just as long.
+func (l *Leader) noteRead(q meta.Question, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.readUntil, func(_ commit, until time.Time) bool { return time.Now().After(until) })
+	l.readUntil[commit{q.Group, q.Lease}] = time.Now().Add(max(took, leastReadLife))
+}
+
+func (l *Leader) lastReadHolds(q meta.Question) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Now().Before(l.readUntil[commit{q.Group, q.Lease}])
 }
 
 // pause reports whether to try again.

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
+	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
@@ -79,6 +80,7 @@ func newRigOn(t testing.TB, stores int, disk func() (vfs.FS, string)) *rig {
 	r.server, err = meta.Open(meta.Config{FS: fs, Dir: dir, Net: net, Maps: r.maps, Log: r.log, MaxLogBytes: 16 << 20})
 	must(t, err)
 	t.Cleanup(func() { _ = r.server.Close() })
+	t.Cleanup(confirm.Start(net, r.maps, r.meta, r.server).Close)
 	founder := &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(leaderNode))}
 	must(t, membership.FoundRoot(r.server.Host(), founder))
 	for range stores {

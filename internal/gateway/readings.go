@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	maxReadings = 256
+	// A reading ends when nobody has asked for it in this long, which is many times a client's longest pause.
+	readingLife = 15 * time.Second
+	// An ID that has waited for this long is given up, well before the log would refuse it.
+	oldRequestMs = 60_000
+)
+
+// readings are the stores' read-backs for large writes to branches, which cannot wait in the log as commits do. Their clients
+// are told to ask again, and a reading goes on meanwhile. It is known by what it reads, since it may outlast a request's ID.
+type readings struct {
+	mu   sync.Mutex
+	open map[readingKey]*reading
+}
+
+type readingKey struct {
+	namespace  uint64
+	references [sha256.Size]byte
+}
+
+type reading struct {
+	key    readingKey
+	began  time.Time
+	cancel context.CancelFunc
+	expiry *time.Timer
+	// done is closed once these are set.
+	done        chan struct{}
+	unconfirmed *errs.Error
+	err         error
+}
+
+// joinReading begins one if there is none.
+func (g *Gateway) joinReading(ns *clusterpb.Namespace, asked *pb.ListReferences) (*reading, error) {
+	encoded, err := asked.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	all, key := &g.readings, readingKey{ns.Id, sha256.Sum256(encoded)}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r := all.open[key]; r != nil {
+		return r, nil
+	}
+	if len(all.open) == maxReadings {
+		return nil, errs.New(errs.Overloaded, "too many large writes to branches are being checked; nothing was applied")
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &reading{key: key, began: time.Now(), cancel: cancel, done: make(chan struct{})}
+	r.expiry, all.open[key] = time.AfterFunc(readingLife, func() { all.end(r) }), r
+	go func() {
+		defer close(r.done)
+		if r.unconfirmed, r.err = g.asker.Sound(ctx, ns, asked); ctx.Err() != nil {
+			r.err = errs.New(errs.Unavailable, "the stores' check of its bytes was given up; nothing was applied")
+		}
+	}()
+	return r, nil
+}
+
+func (all *readings) end(r *reading) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r.cancel(); all.open[r.key] == r {
+		delete(all.open, r.key)
+	}
+}
+
+// awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
+func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
+	reading, err := p.g.joinReading(p.ns, asked)
+	if err != nil {
+		return err
+	}
+	p.readings = append(p.readings, reading)
+	for {
+		for _, each := range p.readings {
+			each.expiry.Reset(readingLife)
+		}
+		select {
+		case <-reading.done:
+			p.unconfirmed = reading.unconfirmed.CloneVT()
+			p.grounds.join(grounds{[]*pb.ListReferences{asked}, reading.began})
+			return errs.Copy(reading.err)
+		case <-p.ctx.Done():
+			p.readings = nil // Its client may only have lost patience.
+		case <-time.After(p.g.readingPatience):
+			if !r.askable || p.upload != nil && p.upload.began {
+				continue
+			}
+		}
+		return p.errStillReading(r)
+	}
+}
+
+func (p *Publish) errStillReading(r *request) error {
+	clock, err := p.g.readClock(p.ctx, p.ns)
+	if err != nil {
+		return err
+	}
+	again := errs.New(errs.Overloaded, "the stores are still checking the bytes that it names, so this request did nothing; ask again")
+	again.InProgress, again.StaleRequest = true, r.id.BirthMs+oldRequestMs < clock.mint().BirthMs
+	return again
+}
