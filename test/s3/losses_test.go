@@ -13,15 +13,20 @@ import (
 	"github.com/tidewater-imaging/varve/test/scene"
 )
 
-// removeCopies deletes the files in which the stores keep copies of a large block.
+// removeCopies deletes the files in which the stores keep copies of a large block. It finds them all first: a loss that is
+// noticed while the search goes on would be repaired, from the copies that are left.
 func removeCopies(t *testing.T, c *harness.Cluster, data []byte) {
+	var found []string
 	for _, node := range c.Nodes() {
 		must(t, filepath.WalkDir(filepath.Join(node.Dir, "store", "large"), func(path string, _ fs.DirEntry, _ error) error {
 			if content, _ := os.ReadFile(path); bytes.Contains(content, data[:64]) {
-				return os.RemoveAll(path)
+				found = append(found, path)
 			}
 			return nil
 		}))
+	}
+	for _, path := range found {
+		must(t, os.RemoveAll(path))
 	}
 }
 

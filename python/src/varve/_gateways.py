@@ -121,6 +121,7 @@ class Attempts:
         self._gateways, self._namespace, self._budget = gateways, namespace, budget
         self._tried: list[str] = []
         self._url = ""
+        self._stay = False
         self._refusal: Failure | None = None
         self.progressed()
 
@@ -129,6 +130,8 @@ class Attempts:
         self._backoff, self._failures = _LEAST_BACKOFF, 0
 
     def next(self) -> str:
+        if self._stay:
+            return self._url
         order = self._gateways.order(self._namespace)
         if all(url in self._tried for url in order):
             self._tried.clear()
@@ -137,6 +140,8 @@ class Attempts:
 
     def record(self, failure: Failure | None) -> None:
         """Notes how the attempt ended. None is success."""
+        # The work in progress may be the gateway's own, which another would begin again.
+        self._stay = failure is not None and failure.answered and failure.in_progress
         if failure is None or not failure.passing:
             # Only now is it plain that earlier refusals were those gateways' own trouble, and not the namespace's.
             for url in self._tried:
