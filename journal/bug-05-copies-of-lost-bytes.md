@@ -37,7 +37,7 @@ however often it was tried. A thousand small packs on a disk that seeks did so a
 - More: the commit goes to the log as a transaction's, marked `unread`, and waits there. The namespace's leader has the stores read it (`upkeep/confirm`), and brings their answer in a `Vouch` entry.
   Only then does it get its turn, so it holds up nobody. Clients already knew how to wait for such a commit, through any gateway, and it outlives the one that took it.
 - An upload: the packs that had their receipts before its last byte came are read back, and written again if a shard has rotted. The others were checked as they arrived. One of over 1 GiB waits in the log.
-- A large write to a branch makes no version, and so cannot wait in the log. Its gateway goes on reading while the client is told to ask again (`gateway/readings.go`).
+- A large copy into a branch or transaction makes no version, and so cannot wait in the log. Its gateway goes on reading while the client is told to ask again (`gateway/readings.go`).
 - S3's clients cannot ask again. After 20 s a copy or a completion says 200 and sends spaces, as S3 does.
 
 Stores could have remembered when they last read a shard, so that each retry got further. But then a commit would rest on a reading from before it was asked for, which is this bug with a shorter fuse.

@@ -72,8 +72,14 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 		return false, nil
 	}
 	if p.upload != nil && len(p.upload.skipped) > 0 {
-		if unread, err = p.confirm(r, &pb.ListReferences{Changes: []*pb.Change{{Blocks: p.upload.skipped}}}, true); err != nil {
+		asked := &pb.ListReferences{Changes: []*pb.Change{{Blocks: p.upload.skipped}}}
+		if unread, err = p.confirm(r, asked, names.IsName(p.to.Transaction)); err != nil {
 			return false, err
+		}
+		if unread {
+			if p.unconfirmed, err = p.g.asker.Present(p.ctx, p.ns, asked); err != nil {
+				return false, p.g.checkSuccessor(p.ctx, p.ns, err)
+			}
 		}
 		if p.unconfirmed != nil {
 			p.unconfirmed = errs.New(errs.Unavailable, "a block was not uploaded, and its stores do not confirm it; nothing was applied")
@@ -96,19 +102,16 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 	return unread || many, err
 }
 
-// confirm has the stores read some references if they are few. Many are left to the commit's wait in the log, which a write to a branch
-// does not have. With `now`, the stores are asked meanwhile whether they have them.
-func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (many bool, err error) {
-	switch p.unconfirmed, many, err = p.g.asker.Few(p.ctx, p.ns, asked); {
+// confirm has the stores read some references. If they are many it waits for that only with `now`, and else leaves them to a commit's wait in the log.
+func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unread bool, err error) {
+	switch p.unconfirmed, unread, err = p.g.asker.Few(p.ctx, p.ns, asked); {
 	case err != nil:
-	case many && names.IsName(p.to.Transaction):
-		err = p.awaitReading(r, asked)
-	case many && now:
-		p.unconfirmed, err = p.g.asker.Present(p.ctx, p.ns, asked)
-	case !many:
+	case unread && now:
+		unread, err = false, p.awaitReading(r, asked)
+	case !unread:
 		p.grounds.add(asked)
 	}
-	return many, p.g.checkSuccessor(p.ctx, p.ns, err)
+	return unread, p.g.checkSuccessor(p.ctx, p.ns, err)
 }
 
 // confirmTransaction asks about all that a transaction's commit would publish, however long ago it was staged, or leaves that to the log.

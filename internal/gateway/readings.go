@@ -19,7 +19,7 @@ const (
 	oldRequestMs = 60_000
 )
 
-// readings are the stores' read-backs for large writes to branches, which cannot wait in the log as commits do. Their clients
+// readings are the stores' read-backs for large writes to branches and transactions, which cannot wait in the log as commits do. Their clients
 // are told to ask again, and a reading goes on meanwhile. It is known by what it reads, since it may outlast a request's ID.
 type readings struct {
 	mu   sync.Mutex
@@ -55,7 +55,7 @@ func (g *Gateway) joinReading(ns *clusterpb.Namespace, asked *pb.ListReferences)
 		return r, nil
 	}
 	if len(all.open) == maxReadings {
-		return nil, errs.New(errs.Overloaded, "too many large writes to branches are being checked; nothing was applied")
+		return nil, errs.New(errs.Overloaded, "too many large writes are being checked; nothing was applied")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &reading{key: key, began: time.Now(), cancel: cancel, done: make(chan struct{})}
