@@ -68,7 +68,7 @@ func (s step) prejudgeUnread() {
 // vouchedFor reports whether a commit that has been checked may be published, and else puts the second question. An answer
 // need not be followed at once by the last entry, so it holds only as long as the leader that brought it.
 func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
-	if !t.AskAgain || l.VouchedIndex != 0 && l.VouchedIndex >= s.header.OtherClockIndex {
+	if !t.AskAgain || l.VouchedIndex > s.header.OtherClockIndex {
 		return true
 	}
 	if !awaitsVouch(l) {

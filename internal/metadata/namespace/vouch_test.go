@@ -69,3 +69,24 @@ func TestACommitEndsIfItsStoresDoNotConfirmIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStoresLastWordLapsesWithTheLeaderThatBroughtIt(t *testing.T) {
+	b := newRig(t)
+	b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
+	b.commit(thousandPuts("a/", "first")...)
+	s := b.spillUnread(wholeFolder(cp("a/", "b/", false)))
+	s.vouch(s.question(true))
+	old := s.question(false)
+	// It has more to catch up with than the Vouch's own entry can do.
+	b.wantVersion(b.commit(thousandPuts("a/", "second")...), 2)
+	s.vouch(old)
+	advance, _ := (&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}).MarshalVT()
+	elected, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Clock: 7, Command: advance}).MarshalVT()
+	b.applyEntry(elected)
+	again := s.question(false)
+	if s.vouch(old); again.AskedIndex == old.AskedIndex || b.machine.header.Head != 2 {
+		t.Fatalf("the question is still that of entry %d, and the head is %d", again.AskedIndex, b.machine.header.Head)
+	}
+	s.vouch(again)
+	b.wantVersion(b.apply(s.commit), 3)
+}
