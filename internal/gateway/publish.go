@@ -188,7 +188,7 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	w := write{began: time.Now(), ns: p.ns, id: options.GetRequestId()}
 	work := p.g.commits.Begin(p.flow)
 	outcome, err := p.commit(options, &w)
-	if work.End(served(err)); errs.From(err, "").GetInProgress() {
+	if work.End(served(err)); errs.Is(err, errs.Overloaded) && errs.From(err, "").InProgress {
 		p.readings = nil // They are left for the next attempt.
 	}
 	return outcome, p.g.records.write(p.ctx, w, outcome, err)
@@ -218,7 +218,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	piece.Call = p.to.Call
+	piece.Call, piece.Awaited = p.to.Call, p.to.Transaction != ""
 	if p.upload != nil {
 		p.upload.dropIntake()
 	}

@@ -2,13 +2,12 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 func (s *site) change(c *client.Client, changes ...client.Change) error {
@@ -58,9 +57,13 @@ func TestWorkThatWasAdmittedLeavesRoomForDeleting(t *testing.T) {
 	availableBytes.Store(1 << 20)
 	s.awaitFull(c)
 	if _, err = txn.Commit(ctx, client.PublishOptions{}); client.Code(err) != client.Full {
-		must(t, err)
+		t.Fatalf("with only the room that is kept for deleting, the commit of a copy gave %v", err)
 	}
-	knownbug.Expect(t, "53", err == nil, "a copy that was admitted, whatever its size, goes on adding rows in the room that is kept for deleting")
+	availableBytes.Store(3 << 30)
+	s.await("the transaction commits once there is room", func() bool {
+		_, err := txn.Commit(ctx, client.PublishOptions{})
+		return err == nil
+	})
 }
 
 func TestCommitsLeaveFollowersRoomForDeleting(t *testing.T) {
@@ -80,22 +83,25 @@ func TestCommitsLeaveFollowersRoomForDeleting(t *testing.T) {
 	must(t, err)
 	s.awaitSettled(nodes)
 	s.publishCopies(c, 1)
-	// A refusal may be that of a new leader, so there are several tries.
-	taken := false
-	for try := 0; try < 10 && !taken; try++ {
+	s.await("commits that add files are refused by a leader that has room, since its followers have none", func() bool {
 		leader := s.leaderOfTiles(c, nodes)
 		for p, gauge := range gauges {
-			if gauge.Store(1 << 20); p == leader {
+			if p == leader {
 				gauge.Store(3 << 30)
+			} else {
+				gauge.Store(1 << 20)
 			}
 		}
-		for range 10 {
-			time.Sleep(100 * time.Millisecond) // It is longer than a measure lasts.
-			if err = s.change(c, client.Put("new", client.Bytes(nil))); client.Code(err) != client.Full {
-				must(t, err)
-			}
+		if err = s.change(c, client.Put("new", client.Bytes(nil))); client.Code(err) != client.Full {
+			must(t, err)
 		}
-		taken = err == nil
+		return err != nil && s.leaderOfTiles(c, nodes) == leader
+	})
+	// One follower that is short is gone round.
+	leader := s.leaderOfTiles(c, nodes)
+	for _, gauge := range gauges {
+		gauge.Store(3 << 30)
 	}
-	knownbug.Expect(t, "53", taken, "commits that add files are taken although both followers have only the room that is kept for deleting")
+	gauges[nodes[(slices.Index(nodes, leader)+1)%len(nodes)]].Store(1 << 20)
+	s.await("commits are taken again", func() bool { return s.change(c, client.Put("new", client.Bytes(nil))) == nil })
 }

@@ -53,7 +53,7 @@ func (m *Machine) commitCanAdvance() bool {
 	if l := m.header.StagedCommit; l != nil {
 		return !awaitsVouch(l)
 	}
-	return slices.ContainsFunc(m.header.Committing, func(lease uint64) bool { return !m.unread(lease) })
+	return slices.ContainsFunc(m.header.Committing, func(lease uint64) bool { return !m.unread(lease) && !m.paused(lease) })
 }
 
 // prejudgeUnread spares the reading for a commit that is decided without it, as a repeat is once its first attempt has a version.
