@@ -1,9 +1,9 @@
-"""Ways in which half a file is still published, since the library never hears of the exception. It prints the files."""
+"""A way in which half a file is still published, since a destructor outside Python closes it. It prints the files."""
 
-import gzip
 from contextlib import suppress
 
 import fsspec
+from pyarrow.fs import FSSpecHandler, PyFileSystem
 
 import varve
 
@@ -12,23 +12,13 @@ client.create_namespace("unheard")
 
 
 def leave_open():
-    with suppress(ZeroDivisionError):
-        file = fsspec.filesystem("varve").open("unheard/dropped", "wb")
-        file.write(b"half")
-        raise ZeroDivisionError
-
-
-def write_members():
-    file = fsspec.filesystem("varve").open("unheard/members", "wb")
-    with gzip.open(file, "wb") as member:
-        member.write(b"first")
+    stream = PyFileSystem(FSSpecHandler(fsspec.filesystem("varve"))).open_output_stream("unheard/dropped", buffer_size=100)
+    stream.write(b"half")
     raise ZeroDivisionError
 
 
-leave_open()
 with suppress(ZeroDivisionError):
-    write_members()
+    leave_open()
 
 for published in client.ls("unheard"):
-    data = client.read(f"unheard/{published.path}")
-    print(published.path, (gzip.decompress(data) if published.path == "members" else data).decode())
+    print(published.path, client.read(f"unheard/{published.path}").decode())

@@ -13,19 +13,19 @@ import (
 	"github.com/tidewater-imaging/varve/test/scene"
 )
 
-// removeCopies deletes the files in which the stores keep copies of a large block. It finds them all first: a loss that is
-// noticed while the search goes on would be repaired, from the copies that are left.
+// removeCopies deletes the files in which the stores keep copies of a large block. They all go at once, or repair may
+// replace the first from those that are still being looked for.
 func removeCopies(t *testing.T, c *harness.Cluster, data []byte) {
-	var found []string
+	var paths []string
 	for _, node := range c.Nodes() {
 		must(t, filepath.WalkDir(filepath.Join(node.Dir, "store", "large"), func(path string, _ fs.DirEntry, _ error) error {
 			if content, _ := os.ReadFile(path); bytes.Contains(content, data[:64]) {
-				found = append(found, path)
+				paths = append(paths, path)
 			}
 			return nil
 		}))
 	}
-	for _, path := range found {
+	for _, path := range paths {
 		must(t, os.RemoveAll(path))
 	}
 }
