@@ -66,6 +66,7 @@ func (s *slowReply) Header() http.Header { return s.header }
 
 func (s *slowReply) WriteHeader(status int) {
 	if !s.end() {
+		clear(s.ResponseWriter.Header())
 		maps.Copy(s.ResponseWriter.Header(), s.header)
 		s.ResponseWriter.WriteHeader(status)
 	}
