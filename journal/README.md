@@ -164,43 +164,62 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
 - [Bug. The checker took a whole group for one of two voters](bug-new-checker-took-a-whole-group-for-two.md)
 - [Bug. Collection crept on a slow log](bug-new-collection-creeps-on-a-slow-log.md)
+- [Bug. A large copy fails a condition that always held](bug-new-condition-on-a-copy-without-a-source.md)
+- [Bug. A copy of a console's cookie outlived signing out](bug-new-cookie-outlives-signing-out.md)
 - [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
 - [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
+- [Bug. Rows that are known to be in doubt are read](bug-new-disputed-rows-are-read.md)
 - [Bug. Refused S3 documents doubled a gateway's memory](bug-new-documents-garbage.md)
 - [Bug. One emptied disk beside one unseen rollback loses commits](bug-new-emptied-beside-rolled-back.md)
-- [New bug. fsspec publishes a file that was only partly written](bug-new-fsspec-half-files.md)
+- [Bug. A block read as `damaged` while a fallback had it](bug-new-fallback-is-not-read.md)
+- [New bug. An fsspec call of several requests undoes a write, or mixes versions](bug-new-fsspec-calls-of-several-requests.md)
+- [**Fix.** `close` looks whether an exception is being handled that was not when the file was opened. If so it publishes nothing, and raises that exception again, so that nobody takes the file for saved.](bug-new-fsspec-half-files.md)
 - [Bug. A voter gave up its replicas beside one that had just died](bug-new-given-up-beside-a-dead-voter.md)
 - [Bug. A large move on a branch stays half done](bug-new-half-a-move-on-a-branch.md)
 - [Bug. A merge was held up for a path that it left alone](bug-new-held-up-for-a-path-that-yields.md)
 - [Bug. The root waited for ever for a node that came back as it was before it joined](bug-new-image-from-before-the-join.md)
+- [Bug. `node rm` gave up a last copy that lay in a fallback](bug-new-last-copy-in-a-fallback.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
 - [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
+- [New bug. A manifest that breaks off can look whole](bug-new-manifest-without-a-length.md)
 - [Every mark made every namespace scan all its packs](bug-new-marks-and-scans.md)
 - [New bug. Nodes that could not dial took a led group for an outage](bug-new-no-dials.md)
 - [Bug. A node whose whole disk fails reads can end by itself](bug-new-node-ends-on-failing-reads.md)
+- [Bug. `ok-to-stop` missed a loss that nothing had reported](bug-new-ok-to-stop-goes-by-rows.md)
 - [Bug. A build took an older one's folders and clusters for its own](bug-new-older-builds.md)
 - [Bug. A revoked key made itself a new one](bug-new-orders-of-revoked-keys.md)
-- [A snapshot can be outrun for ever (open)](bug-new-outrun-snapshot.md)
+- [Bug. A snapshot could be outrun for ever](bug-new-outrun-snapshot.md)
 - [Bug. The test of overload did not overload a quiet machine](bug-new-overload-test-on-a-quiet-machine.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
+- [Bug. A read error that passes condemns a replica](bug-new-passing-read-error.md)
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
 - [Bug. A loss of power deadlocked the tests' disk](bug-new-power-loss-deadlocks-a-test-disk.md)
 - [New bug. Python loses writes in a transaction, or commits a part of one](bug-new-python-transactions.md)
 - [Bug. A raise of protection ended for good while stores were written off](bug-new-raise-ends-beside-written-off-stores.md)
+- [Bug. A store that was written off during a pass ended a raise of protection early](bug-new-raise-ends-between-survey-and-swap.md)
+- [Bug. A raise of protection ended while blocks were weak](bug-new-raise-ends-early.md)
+- [Bug. Three rarer waits for a voter that is back empty](bug-new-rarer-waits.md)
 - [Bug. A copy of some hundreds of small files was refused on disks that seek](bug-new-read-back-on-seeking-disks.md)
+- [Bug. The README's Python job failed when it was run again](bug-new-readme-job-run-again.md)
+- [Bug. The root forced a removal that the operator had not](bug-new-removal-forced-unasked.md)
 - [Bug. `node rm` was refused for ever, by marks that the root could not take back](bug-new-removal-refused-by-old-marks.md)
+- [Not a bug. Repair's replacements keep no fallback](bug-new-replacements-without-a-fallback.md)
+- [Bug. A gateway that is cut off takes a revoked key](bug-new-revoked-while-cut-off.md)
 - [New bug. A copy of an object onto itself undoes a PUT](bug-new-s3-copy-undoes-a-write.md)
 - [New bug. An S3 listing mixes two versions](bug-new-s3-listing-mixes-versions.md)
 - [New bug. A presigned URL opens more than was signed](bug-new-s3-presigned-urls.md)
 - [New bug. A conditional PUT is refused because of itself](bug-new-s3-put-refused-by-itself.md)
 - [New bug. An SDK's retry of an S3 write undoes another's write](bug-new-s3-repeated-put.md)
 - [New bug. Five small wrong answers at the S3 door](bug-new-s3-small-wrong-answers.md)
+- [New bug. ListObjectVersions gives what a branch has deleted as the latest](bug-new-s3-versions-of-a-branch.md)
 - [Simulation seed 120: a group that never elects again](bug-new-seed-120.md)
 - [Bug. A seed did not replay on a machine with fewer cores](bug-new-seed-replays-only-on-as-many-cores.md)
 - [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)
 - [Syncs of over 8 s defeated every election](bug-new-slow-votes.md)
+- [Bug. An S3 copy read a source that its key had lost](bug-new-source-of-a-copy.md)
 - [Bug. A node that could not flush never stopped, if a snapshot had arrived](bug-new-stop-hangs-on-a-snapshot.md)
 - [Bug. `theirs` deletes a file whose move it leaves out](bug-new-theirs-loses-a-move.md)
 - [Bug. Two tests that failed on a crowded machine](bug-new-two-tests-on-a-crowded-machine.md)
 - [New bug. One bad sector in `formats` or `identity` kept a node from starting](bug-new-unreadable-small-records.md)
 - [New bug. One multipart upload is committed twice](bug-new-upload-completed-twice.md)
+- [Bug. Transactions that filled the cap with small files waited for each other for ever](bug-new-youngest-never-told.md)
