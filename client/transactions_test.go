@@ -48,6 +48,17 @@ func TestWorkInProgressIsAwaitedBeyondTheRetryBudget(t *testing.T) {
 	}
 }
 
+func TestTheFirstWordOfWorkInProgressRenewsTheRetryBudget(t *testing.T) {
+	const budget = 2 * time.Second
+	landing := func(s *script, w http.ResponseWriter, r *http.Request) {
+		time.Sleep(budget)
+		working(Unknown)(s, w, r)
+	}
+	s := newScript(t, map[string][]step{"CommitTransaction": {landing}, "Settle": {refuse(Unavailable), outcome(7)}})
+	_, err := s.client(Config{RetryBudget: budget}).Transaction("tiles", "txn-a").Commit(t.Context(), PublishOptions{})
+	wantCode(t, err, "")
+}
+
 func TestALargeWriteIsCutWithDeletesFirstAndFoldersAlone(t *testing.T) {
 	changes := append(manyPuts(1500), Copy("a", "b"), Delete("new/").Recursive(), Delete("c"), Restore("old/", "v1"))
 	parts := split(changes, maxBlockBytes)

@@ -77,7 +77,11 @@ func (w *write) resend(ctx context.Context, r *retrier, id *varvepb.RequestId, o
 		}
 		last, doubt = telling(last, f), doubt || f.doubt
 		// A request that the log is at work on need not be sent again: Settle waits for it.
-		if !f.passing() || f.err.Settled || f.err.StaleRequest || f.doubt && f.working() {
+		if f.doubt && f.working() {
+			r.progressed()
+			return f, doubt
+		}
+		if !f.passing() || f.err.Settled || f.err.StaleRequest {
 			return f, doubt
 		}
 		if !doubt && f.answered && !hasTimeFor(ctx, time.Since(r.started)) || !r.again(ctx, f) {

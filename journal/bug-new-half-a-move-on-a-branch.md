@@ -18,3 +18,6 @@ A transaction's job has the trial too, and a move claims its folder only once it
 `TestALargeMoveInATransactionIsAnsweredByWhatBecameOfIt` failed without this, and `waiters_test.go` has lost files, aborts, restarts and old IDs.
 
 **What that cost.** The caller waits for the job, and a transaction's reads its folder twice (not measured). `Commit.awaited` and `Job.waiter` are new. An entry without the first applies as it did.
+
+**The Go client gave up too soon.** With leaders being killed, a large `mv -r` ended as `unknown` 15 s after it began, although it had heard meanwhile that the job was under way. That first word did not renew its retry budget, as later ones do.
+Now it does, for large commits too. `TestTheFirstWordOfWorkInProgressRenewsTheRetryBudget` failed without that.
