@@ -128,13 +128,18 @@ func (g *group) renewFilter() error {
 	bytes := max(least, min(rows*filterBitsPerRow/8, free/4))
 	next := &filter{words: make([]atomic.Uint64, bytes/8)}
 	err = g.fill(next)
+	g.endFilling(next, err == nil)
+	return err
+}
+
+// endFilling puts a filter to use, unless an import has brought keys meanwhile that no write-back added to it.
+func (g *group) endFilling(next *filter, filled bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err == nil && g.nextFilter == next {
+	if filled && g.nextFilter == next {
 		g.setFilter(next)
 	}
 	g.nextFilter = nil
-	return err
 }
 
 // fill adds the keys that Pebble has between two write-backs. Every later one adds its own.

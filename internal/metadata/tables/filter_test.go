@@ -140,3 +140,33 @@ func TestFiltersHideNoRowWhileTheyAreRenewedBesideWriteBacksAndImports(t *testin
 		})
 	}
 }
+
+// The test above leaves it to chance what happens while a filter is filled, and that seldom takes as long as an import.
+func TestAFilterThatWasFilledBeforeAChangeHidesNoRowAfterIt(t *testing.T) {
+	t.Parallel()
+	db, random := open(t, Options{FS: disktest.New(), GenerationBytes: 8 << 10}), rand.New(rand.NewPCG(1, 2))
+	db.filtering.Store(true) // Only this test renews filters.
+	h, other := &history{states: []model{{}}}, &history{states: []model{{}}}
+	scatter := func(h *history, group uint64) {
+		for range 20 {
+			h.scatter(t, db, group, random)
+		}
+		must(t, db.Flush(t.Context()))
+	}
+	scatter(h, 0)
+	scatter(other, 1)
+	for _, change := range []func(){
+		func() { scatter(h, 0) },
+		func() { h.copyFrom(t, db, 0, other, 1) },
+		func() { h.copyFrom(t, db, 0, other, 1); scatter(h, 0) },
+	} {
+		scatter(other, 1)
+		g, next := db.groupOf(0), &filter{words: make([]atomic.Uint64, filteredKeys)}
+		must(t, g.fill(next))
+		change()
+		g.endFilling(next, true)
+		r := db.View(0)
+		h.states[h.newest()].everyRow(t, r)
+		r.Close()
+	}
+}
