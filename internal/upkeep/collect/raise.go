@@ -23,8 +23,8 @@ const (
 // starts again, and soon steps over those that are done.
 type raising struct {
 	next *pb.PackOffset // nil between passes
-	// index is the namespace's RaisedIndex at the start of the pass.
-	index uint64
+	// These are the namespace's RaisedIndex and TroubleIndex at the start of the pass.
+	index, troubleIndex uint64
 	// unread counts the blocks that the pass had to leave as they were.
 	unread int
 	// incomplete says that it may have left some for want of zones. Once at its end, it asks only whether that is still so.
@@ -49,7 +49,7 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 		return outcome{}, err
 	}
 	if pass.next == nil {
-		*pass = raising{index: answer.Weak.GetRaisedIndex()}
+		*pass = raising{index: answer.Weak.GetRaisedIndex(), troubleIndex: answer.Weak.GetTroubleIndex()}
 	}
 	pass.incomplete = pass.incomplete || answer.Weak.GetAwaitsZones()
 	unread, err := r.moveWeak(ctx, ns, answer)
@@ -69,6 +69,10 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 		pass.next = &pb.PackOffset{Pack: &blockpb.PackId{Lease: math.MaxUint64}}
 		return outcome{rest: zonesRest}, nil
 	}
+	// Stores have come or gone. While they were written off, compaction may have moved weak blocks to where the pass had been.
+	if answer.Weak.GetTroubleIndex() != pass.troubleIndex {
+		return outcome{}, nil
+	}
 	// Doubt does no harm: at worst there is another pass.
 	_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: pass.index}}}, new(meta.Doubt))
 	return outcome{}, err
@@ -85,7 +89,9 @@ func (r *rewriter) moveWeak(ctx context.Context, ns *clusterpb.Namespace, answer
 	}
 	err = r.mover.carry(ctx, ns, loads)
 	for _, l := range loads {
-		unread += len(l.unread)
+		if unread += len(l.unread); l.heldBack && err == nil {
+			err = errs.New(errs.Unavailable, "the stores have changed since the survey, and stronger packs would not survive a zone")
+		}
 	}
 	return unread, err
 }
