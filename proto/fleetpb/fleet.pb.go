@@ -174,8 +174,10 @@ type Report struct {
 	RefusalsPerSecond map[string]float64 `protobuf:"bytes,11,rep,name=refusals_per_second,json=refusalsPerSecond,proto3" json:"refusals_per_second,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The writes that succeeded at its gateway, by the most that they took in milliseconds.
 	WritesPerSecond map[uint32]float64 `protobuf:"bytes,12,rep,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its replicas that take themselves to lead, with no more than their groups, IDs and terms.
+	Leading       []*Replica `protobuf:"bytes,235,rep,name=leading,proto3" json:"leading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -292,6 +294,13 @@ func (x *Report) GetWritesPerSecond() map[uint32]float64 {
 	return nil
 }
 
+func (x *Report) GetLeading() []*Replica {
+	if x != nil {
+		return x.Leading
+	}
+	return nil
+}
+
 // Formats are those of a node's directory.
 type Formats struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -358,7 +367,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\"\xbd\x06\n" +
+	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\"\xee\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fmeta_damaged\x18\x02 \x01(\bR\vmetaDamaged\x12\x1f\n" +
@@ -373,7 +382,8 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\n" +
 	" \x03(\v2*.varve.fleet.Report.RequestsPerSecondEntryR\x11requestsPerSecond\x12Z\n" +
 	"\x13refusals_per_second\x18\v \x03(\v2*.varve.fleet.Report.RefusalsPerSecondEntryR\x11refusalsPerSecond\x12T\n" +
-	"\x11writes_per_second\x18\f \x03(\v2(.varve.fleet.Report.WritesPerSecondEntryR\x0fwritesPerSecond\x1aD\n" +
+	"\x11writes_per_second\x18\f \x03(\v2(.varve.fleet.Report.WritesPerSecondEntryR\x0fwritesPerSecond\x12/\n" +
+	"\aleading\x18\xeb\x01 \x03(\v2\x14.varve.fleet.ReplicaR\aleading\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
@@ -414,11 +424,12 @@ var file_fleetpb_fleet_proto_depIdxs = []int32{
 	4, // 1: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
 	5, // 2: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
 	6, // 3: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 4: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fleetpb_fleet_proto_init() }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,6 +59,12 @@ type census struct {
 	fresh bool
 	// doubtCrashed also counts the packs that depend on stores which have crashed and are not checked yet.
 	doubtCrashed bool
+	// reports, if set, waits for the nodes to say which replicas lead. The last word is then theirs, and no group is woken.
+	reports func() nodeReports
+}
+
+func (c census) query() *pb.Query {
+	return &pb.Query{Op: &pb.Query_Census{Census: &pb.Census{Stores: c.suspects, Holder: c.holder, DoubtCrashed: c.doubtCrashed}}}
 }
 
 // suspects returns the nodes that are down, have crashed or had another disk, or are to be taken as down (nil means none are).
@@ -71,20 +78,17 @@ func suspects(m *cluster.Map, takenAsDown func(node uint32) bool) (stores []*pb.
 	return stores
 }
 
-// count never returns nil.
-func (f *Fleet) count(ctx context.Context, ns *clusterpb.Namespace, c census) (*pb.Counted, error) {
-	query := &pb.Query{Op: &pb.Query_Census{Census: &pb.Census{Stores: c.suspects, Holder: c.holder, DoubtCrashed: c.doubtCrashed}}}
-	var answer *pb.Answer
-	var err error
+// count never returns nil. It also returns the node that answered.
+func (f *Fleet) count(ctx context.Context, ns *clusterpb.Namespace, c census) (*pb.Counted, uint32, error) {
+	ask := f.meta.QueryAny
 	if c.fresh {
-		answer, _, err = f.meta.Query(ctx, ns, query)
-	} else {
-		answer, err = f.meta.QueryAny(ctx, ns, query)
+		ask = f.meta.Query
 	}
+	answer, node, err := ask(ctx, ns, c.query())
 	if err != nil {
-		return &pb.Counted{}, err
+		return &pb.Counted{}, 0, err
 	}
-	return answer.Counted, nil
+	return answer.Counted, node, nil
 }
 
 func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster.Map, c census) []finding[*pb.Counted] {
@@ -92,9 +96,31 @@ func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster
 		// In time every node has restarted, and each namespace would be sent the whole list for nothing.
 		c.suspects = filter(c.suspects, func(store *pb.Store) bool { return store.Down || store.Incarnation > 1 })
 	}
-	return askAll(ctx, patience, m, likeliestFirst(liveNamespaces(m), c.suspects), func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
-		return f.count(ctx, ns, c)
+	var answeredBy sync.Map
+	counts := askAll(ctx, patience, m, likeliestFirst(liveNamespaces(m), c.suspects), func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+		counted, node, err := f.count(ctx, ns, c)
+		answeredBy.Store(ns.Id, node)
+		return counted, err
 	})
+	if c.reports == nil {
+		return counts
+	}
+	// A replica that is cut off from its group answers with what it last heard, for as long as that lasts.
+	leaders, doubted := c.reports().leaders(), map[uint64]*finding[*pb.Counted]{}
+	var again []*clusterpb.Namespace
+	for i, count := range counts {
+		if node, _ := answeredBy.Load(count.ns.Id); count.err == nil && leaders[count.ns.Id] != nil && node != peerOf(leaders[count.ns.Id].Id).Node {
+			again, doubted[count.ns.Id] = append(again, count.ns), &counts[i]
+		}
+	}
+	for _, second := range askAll(ctx, patience, m, again, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Answer, error) {
+		return f.meta.QueryReplica(ctx, ns, leaders[ns.Id].Id, c.query())
+	}) {
+		if second.err == nil {
+			doubted[second.ns.Id].answer = second.answer.Counted
+		}
+	}
+	return counts
 }
 
 // likeliestFirst puts the namespaces with the most replicas on nodes that are down last, or the wait for them would use up the others' time.

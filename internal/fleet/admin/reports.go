@@ -49,6 +49,19 @@ func (reports nodeReports) silent() map[uint32]bool {
 	return silent
 }
 
+// leaders goes by the terms, since one that is idle and cut off never learns of its successor.
+func (reports nodeReports) leaders() map[uint64]*fleetpb.Replica {
+	leaders := map[uint64]*fleetpb.Replica{}
+	for _, said := range reports {
+		for _, replica := range said.GetLeading() {
+			if replica.Term > leaders[replica.Group].GetTerm() {
+				leaders[replica.Group] = replica
+			}
+		}
+	}
+	return leaders
+}
+
 // silences are what one status leaves for the next. A node that only its watchers reach is never marked down.
 type silences struct {
 	tooLong time.Duration
@@ -79,8 +92,12 @@ func withSoundness(report *fleetpb.Report, host *consensus.Host) *fleetpb.Report
 	disk := host.Soundness()
 	report.MetaDamaged, report.MetaFailed, report.MetaFull = disk.Damage != nil || disk.Blank, disk.Failure != nil && disk.Damage == nil, host.DiskFull()
 	for _, group := range host.Groups() {
-		if status, _ := host.Status(group); status.Disputed && status.Stopped == nil {
+		status, _ := host.Status(group)
+		if status.Disputed && status.Stopped == nil {
 			report.Disputed = append(report.Disputed, group)
+		}
+		if status.Leader != 0 && status.Leader == status.Self {
+			report.Leading = append(report.Leading, &fleetpb.Replica{Group: group, Id: uint64(status.Self), Term: status.Term})
 		}
 	}
 	return report

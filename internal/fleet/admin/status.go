@@ -50,7 +50,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	} else {
 		r.RootLeader = nodeName(m, leader)
 	}
-	counts := f.countAll(ctx, statusPatience, m, census{suspects: suspects(m, func(node uint32) bool { return r.unmarked[node] })})
+	counts := f.countAll(ctx, statusPatience, m, census{suspects: suspects(m, func(node uint32) bool { return r.unmarked[node] }), reports: reports})
 	r.addNodes()
 	if lasting := f.silences.note(reports(), time.Now()); rootErr == nil {
 		r.addIfAny(healthWarn, "NODE_SILENT", "nodes have long given this gateway no answer, but count as up, since others hear them", lasting)

@@ -120,11 +120,11 @@ func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces
 		then.suspects[i].Crashes++
 	}
 	return askAll(ctx, orderPatience, m, namespaces, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
-		after, err := f.count(ctx, ns, then)
+		after, _, err := f.count(ctx, ns, then)
 		if err != nil || after.Lost == 0 {
 			return after, err
 		}
-		before, err := f.count(ctx, ns, now)
+		before, _, err := f.count(ctx, ns, now)
 		after.Lost -= min(before.Lost, after.Lost)
 		return after, err
 	})

@@ -84,9 +84,9 @@ func (c *Client) QueryWithin(ctx context.Context, ns *clusterpb.Namespace, query
 }
 
 // QueryAny takes the answer of any replica that has one, so it needs no majority. An error is still linearizable.
-func (c *Client) QueryAny(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
-	answer, _, err := c.query(ctx, ns, query, true, 0)
-	return answer, err
+// It also returns the node that answered.
+func (c *Client) QueryAny(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, uint32, error) {
+	return c.query(ctx, ns, query, true, 0)
 }
 
 // QueryReplica asks one replica, once, what its own rows say. They may be stale, and its group is not woken.
