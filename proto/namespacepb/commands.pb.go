@@ -146,8 +146,10 @@ type Entry struct {
 	UnixMs  int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	Command []byte `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	// A random name for the clock that gave the logged time, and the last entry that it had been set by (rule 7).
-	Clock         uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	SeenIndex     uint64 `protobuf:"varint,6,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	Clock     uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	SeenIndex uint64 `protobuf:"varint,6,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	// The group's disks have only the room that is kept for deleting, so large work that adds files is not to go on.
+	ShortOfRoom   bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Entry) GetSeenIndex() uint64 {
 		return x.SeenIndex
 	}
 	return 0
+}
+
+func (x *Entry) GetShortOfRoom() bool {
+	if x != nil {
+		return x.ShortOfRoom
+	}
+	return false
 }
 
 type Command struct {
@@ -672,7 +681,9 @@ type Commit struct {
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	// For a client that has no request IDs, but names each call and keeps the name through its retries. The same changes
 	// under the same name are applied once.
-	Call          []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	Call []byte `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
+	// If a write to a client's transaction becomes a job, its request is answered when that ends. Only older logs lack this.
+	Awaited       bool `protobuf:"varint,195,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +774,13 @@ func (x *Commit) GetCall() []byte {
 	return nil
 }
 
+func (x *Commit) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -837,10 +855,12 @@ type Begin struct {
 	Salt   uint64  `protobuf:"varint,5,opt,name=salt,proto3" json:"salt,omitempty"`
 	Upload *Upload `protobuf:"bytes,15,opt,name=upload,proto3" json:"upload,omitempty"`
 	// Staging room to set aside for it.
-	ReserveBytes  uint64 `protobuf:"varint,16,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
-	Branch        string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReserveBytes uint64 `protobuf:"varint,16,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	Branch       string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
+	// As in a Transaction. Only in older logs does a spill lack it.
+	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Begin) Reset() {
@@ -927,6 +947,13 @@ func (x *Begin) GetBranch() string {
 		return x.Branch
 	}
 	return ""
+}
+
+func (x *Begin) GetExactConditions() bool {
+	if x != nil {
+		return x.ExactConditions
+	}
+	return false
 }
 
 type CommitTransaction struct {
@@ -4466,14 +4493,16 @@ type Answer struct {
 	// With an error: the namespace is deleted or the snapshot removed, which is so however stale the replica.
 	Withdrawn bool `protobuf:"varint,140,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The group's voters, if nothing that this replica has yet to apply withdraws what was read.
-	VouchedAmong []uint64                  `protobuf:"fixed64,141,rep,packed,name=vouched_among,json=vouchedAmong,proto3" json:"vouched_among,omitempty"`
-	Inspection   *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
-	Inventories  *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
-	Lost         *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
-	Recodables   *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
-	Objects      *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
-	Weak         *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
-	Held         *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
+	VouchedAmong []uint64 `protobuf:"fixed64,141,rep,packed,name=vouched_among,json=vouchedAmong,proto3" json:"vouched_among,omitempty"`
+	// The replica's rows differ from another's, and no majority has said which are right.
+	Disputed    bool                      `protobuf:"varint,198,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Inspection  *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
+	Inventories *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
+	Lost        *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
+	Recodables  *Recodables               `protobuf:"bytes,17,opt,name=recodables,proto3" json:"recodables,omitempty"`
+	Objects     *Listing                  `protobuf:"bytes,30,opt,name=objects,proto3" json:"objects,omitempty"`
+	Weak        *Weak                     `protobuf:"bytes,35,opt,name=weak,proto3" json:"weak,omitempty"`
+	Held        *Held                     `protobuf:"bytes,85,opt,name=held,proto3" json:"held,omitempty"`
 	// With a description: the Raft IDs of the group's voters, as the replica that answered has them.
 	Voters        []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	References    *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
@@ -4635,6 +4664,13 @@ func (x *Answer) GetVouchedAmong() []uint64 {
 		return x.VouchedAmong
 	}
 	return nil
+}
+
+func (x *Answer) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 func (x *Answer) GetInspection() *Inspection {
@@ -5093,7 +5129,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xa4\x01\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xc9\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5101,7 +5137,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x06 \x01(\x04R\tseenIndex\"\xf1\n" +
+	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12#\n" +
+	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\"\xf1\n" +
 	"\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
@@ -5131,7 +5168,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xc4\x02\n" +
+	"\x02op\"\xdf\x02\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -5142,13 +5179,14 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\vtransaction\x18\b \x01(\tR\vtransaction\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x13\n" +
-	"\x04call\x18\x9b\x01 \x01(\fR\x04callJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x12\x19\n" +
+	"\aawaited\x18\xc3\x01 \x01(\bR\aawaitedJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
 	"protection\x18\x02 \x01(\tR\n" +
 	"protection\x124\n" +
-	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\x83\x02\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xaf\x02\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -5157,7 +5195,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x05 \x01(\x04R\x04salt\x12/\n" +
 	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
-	"\x06branch\x18\x11 \x01(\tR\x06branch\"\xbc\x01\n" +
+	"\x06branch\x18\x11 \x01(\tR\x06branch\x12*\n" +
+	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\"\xbc\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -5442,7 +5481,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xea\t\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x87\n" +
+	"\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -5463,7 +5503,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"keeps_name\x18Z \x01(\bR\tkeepsName\x12\x1d\n" +
 	"\twithdrawn\x18\x8c\x01 \x01(\bR\twithdrawn\x12$\n" +
-	"\rvouched_among\x18\x8d\x01 \x03(\x06R\fvouchedAmong\x12;\n" +
+	"\rvouched_among\x18\x8d\x01 \x03(\x06R\fvouchedAmong\x12\x1b\n" +
+	"\bdisputed\x18\xc6\x01 \x01(\bR\bdisputed\x12;\n" +
 	"\n" +
 	"inspection\x18\x0e \x01(\v2\x1b.varve.namespace.InspectionR\n" +
 	"inspection\x12>\n" +

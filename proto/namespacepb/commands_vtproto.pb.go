@@ -32,6 +32,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.UnixMs = m.UnixMs
 	r.Clock = m.Clock
 	r.SeenIndex = m.SeenIndex
+	r.ShortOfRoom = m.ShortOfRoom
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -294,6 +295,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Protection = m.Protection
 	r.Transaction = m.Transaction
 	r.SeekFrom = m.SeekFrom
+	r.Awaited = m.Awaited
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -390,6 +392,7 @@ func (m *Begin) CloneVT() *Begin {
 	r.Upload = m.Upload.CloneVT()
 	r.ReserveBytes = m.ReserveBytes
 	r.Branch = m.Branch
+	r.ExactConditions = m.ExactConditions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1962,6 +1965,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Branch = m.Branch
 	r.KeepsName = m.KeepsName
 	r.Withdrawn = m.Withdrawn
+	r.Disputed = m.Disputed
 	r.Inspection = m.Inspection.CloneVT()
 	r.Inventories = m.Inventories.CloneVT()
 	r.Recodables = m.Recodables.CloneVT()
@@ -2225,6 +2229,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShortOfRoom {
+		i--
+		if m.ShortOfRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SeenIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenIndex))
@@ -2828,6 +2844,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Awaited {
+		i--
+		if m.Awaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.Call) > 0 {
 		i -= len(m.Call)
 		copy(dAtA[i:], m.Call)
@@ -3050,6 +3078,18 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactConditions {
+		i--
+		if m.ExactConditions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Branch) > 0 {
 		i -= len(m.Branch)
@@ -6974,6 +7014,18 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disputed {
+		i--
+		if m.Disputed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Fallbacks != nil {
 		size, err := m.Fallbacks.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7799,6 +7851,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.SeenIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenIndex))
 	}
+	if m.ShortOfRoom {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8166,6 +8221,9 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Awaited {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8235,6 +8293,9 @@ func (m *Begin) SizeVT() (n int) {
 	l = len(m.Branch)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExactConditions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9987,6 +10048,9 @@ func (m *Answer) SizeVT() (n int) {
 		l = m.Fallbacks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Disputed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10308,6 +10372,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 196:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOfRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortOfRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11736,6 +11820,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				m.Call = []byte{}
 			}
 			iNdEx = postIndex
+		case 195:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Awaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12154,6 +12258,26 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Branch = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 197:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactConditions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExactConditions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21834,6 +21958,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 198:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disputed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
