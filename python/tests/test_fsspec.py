@@ -196,6 +196,19 @@ def test_a_url_may_count_back(client, ns):
 
 
 @pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_a_job_that_overwrites_a_zarr_store_can_be_run_again(ns):
+    def job(key, heat):
+        with varve.transaction(ns, key=key) as txn:
+            xarray.Dataset({"heat": ("day", heat)}).to_zarr(txn.url("cube.zarr"), mode="w")
+        return txn.version, txn.replayed
+
+    assert [job("a", [1, 2]), job("a", [1, 2]), job("b", [3]), job("b", [3])] == [(1, False), (1, True), (2, False), (2, True)]
+    with pytest.raises(varve.Invalid):
+        job("a", [4])
+    with pytest.raises(FileNotFoundError):
+        fsspec.filesystem("varve").rm(f"{ns}/nothing", recursive=True)
+
+
 def test_the_job_in_the_readme_can_be_run_again(ns):
     with open("../README.md") as readme:
         job = readme.read().split("```python\n")[1].split("```")[0].replace('"tiles"', repr(ns))

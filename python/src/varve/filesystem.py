@@ -209,9 +209,12 @@ class VarveFileSystem(AbstractFileSystem):
         if isinstance(path, str) and not recursive and not has_magic(path):
             return self.rm_file(path)
         with self._bulk() as call:
-            if isinstance(path, str) and maxdepth is None and not has_magic(path) and self._holds_files(self._locate(path)):
-                at = self._locate(path, write=True).as_folder()
-                return call.changes[at.with_path("")].append(Delete(at.path, recursive=True))
+            if isinstance(path, str) and maxdepth is None and not has_magic(path):
+                found = self._holds_files(self._locate(path))
+                # A key compares what a transaction asked for, so that must not depend on whether its job has run before.
+                if found or Address.parse(self._strip_protocol(path)).in_transaction and not self.isfile(path):
+                    at = self._locate(path, write=True).as_folder()
+                    return call.changes[at.with_path("")].append(Delete(at.path, recursive=True, missing_ok=not found))
             for name in self.expand_path(path, recursive, maxdepth) if path else ():
                 if not self.isdir(name):
                     self.rm_file(name)
