@@ -24,6 +24,8 @@ func FuzzArguments(f *testing.F) {
 		f.Add("varve://tiles@" + ref)
 	}
 	digits, escape := regexp.MustCompile(`^\d+`), regexp.MustCompile(`\\0[0-7]{3}`)
+	// ParseRef shares code with what it judges here, so versions, dates and counts back are also known by their looks.
+	noName := regexp.MustCompile(`^v\d+$|^\d{4}-\d\d-\d\d(T|$)|~`)
 	f.Fuzz(func(t *testing.T, text string) {
 		if size, err := parseSize(text); err == nil {
 			want, _ := new(big.Int).SetString(digits.FindString(text), 10)
@@ -45,7 +47,7 @@ func FuzzArguments(f *testing.F) {
 		}
 		if a, err := parseTarget(text); err == nil && a.Ref != "" && !a.InTransaction() {
 			// A branch has a bare name, which only the cluster can tell from a snapshot's.
-			if ref, err := names.ParseRef(a.Ref); err != nil || ref != (names.Ref{Snapshot: a.Ref}) {
+			if ref, err := names.ParseRef(a.Ref); err != nil || ref != (names.Ref{Snapshot: a.Ref}) || noName.MatchString(a.Ref) {
 				t.Fatalf("%v may be written", a)
 			}
 		}
