@@ -9,5 +9,8 @@ It then raises no `FileNotFoundError`, since an error would say that nothing was
 
 **Tests.** `test_a_job_that_overwrites_a_zarr_store_can_be_run_again`, and `test_the_job_in_the_readme_can_be_run_again`, which runs the README's own text twice.
 
+**Attacked.** The same job in `fs.transaction`, with a key, was still refused on its second run. The rule now holds there too (`test_a_job_that_clears_its_folder_in_an_fs_transaction_can_be_run_again`).
+A pattern or a list of paths still asks for just the files that it finds.
+
 **Cost.** One more write to the transaction for each such `rm`. As with any deleted folder, a file that another commit adds there meanwhile is a conflict.
 A job whose key was first used with the older library may be refused when it is run again with this one, with nothing applied.

@@ -1,6 +1,7 @@
 import os
 import pickle
 import posixpath
+from contextlib import suppress
 
 import fsspec
 import pandas
@@ -210,6 +211,20 @@ def test_a_job_that_overwrites_a_zarr_store_can_be_run_again(ns):
         fsspec.filesystem("varve").rm(f"{ns}/nothing", recursive=True)
 
 
+@pytest.mark.parametrize("folder", ["out", ""])
+def test_a_job_that_clears_its_folder_in_an_fs_transaction_can_be_run_again(fs, ns, folder):
+    def job():
+        with fs.transaction as txn:
+            txn.key = "job"
+            with suppress(FileNotFoundError):
+                fs.rm(f"{ns}/{folder}", recursive=True)
+            fs.pipe(f"{ns}/out/a", b"a")
+        return txn.version
+
+    assert [job(), job()] == [1, 1]
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
 def test_the_job_in_the_readme_can_be_run_again(ns):
     with open("../README.md") as readme:
         job = readme.read().split("```python\n")[1].split("```")[0].replace('"tiles"', repr(ns))

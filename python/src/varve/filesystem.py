@@ -217,7 +217,7 @@ class VarveFileSystem(AbstractFileSystem):
             if isinstance(path, str) and maxdepth is None and not has_magic(path):
                 found = self._holds_files(self._locate(path))
                 # A key compares what a transaction asked for, so that must not depend on whether its job has run before.
-                if found or Address.parse(self._strip_protocol(path)).in_transaction and not self.isfile(path):
+                if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
                     return call.changes[at.with_path("")].append(Delete(at.path, recursive=True, missing_ok=not found))
             for name in self.expand_path(path, recursive, maxdepth) if path else ():
