@@ -174,9 +174,11 @@ type LostFile struct {
 	UntilVersion uint64 `json:"until_version"`
 	// MayReturn says that it reads again if nodes that are down return with their disks.
 	MayReturn bool `json:"may_return"`
+	// Branch is set if the file is that branch's own, and so has no versions.
+	Branch string `json:"branch,omitempty"`
 }
 
-// ListLost yields the lost files of every retained version, those at the head first.
+// ListLost yields the lost files of every retained version, those at the head first, and last those of branches.
 func (c *Client) ListLost(ctx context.Context, namespace string) iter.Seq2[LostFile, error] {
 	return func(yield func(LostFile, error) bool) {
 		in := &varvepb.ListLostRequest{Namespace: namespace}
@@ -187,7 +189,7 @@ func (c *Client) ListLost(ctx context.Context, namespace string) iter.Seq2[LostF
 				break
 			}
 			for _, f := range out.Files {
-				if !yield(LostFile{f.Path, int64(f.Size), f.FromVersion, f.UntilVersion, f.MayReturn}, nil) {
+				if !yield(LostFile{f.Path, int64(f.Size), f.FromVersion, f.UntilVersion, f.MayReturn, f.Branch}, nil) {
 					return
 				}
 			}

@@ -5,8 +5,10 @@ Another gateway's `status` said `ok` while a block was still weak (P87), and wen
 
 **Cause.** `status` takes its census from any replica, so that it wakes no idle group. A gateway asks the one that it last knew to lead, and that answered from its old rows for as long as the cut lasted.
 
-**Fix.** Each node's report, which `status` asks for anyway, lists the replicas that it leads with, and their terms. If another replica than the leader of the highest term gave the census, the leader is asked too, and its answer counts.
-While no newer leader answers the gateway, the census is still the first replica's.
+**Fix.** Each node's report, which `status` asks for anyway, lists the replicas that it leads with, and their terms. If another replica than the leader of the highest term gave the census, the leader is asked too, and the newer answer counts.
+
+**Attacked.** If the gateway did not hear the new leader, the old one was the only one that said it led, and its count stood, even over a newer one from a follower. Now a count names the last entry that its replica has applied (`Counted.applied`), and the newest stands.
+While a replica's node is silent and not marked down, all the others are asked (`TestStatusGoesByTheNewestReplicaThatItHearsWhileTheLeaderIsSilent`). A gateway that hears only a stale replica still has only its count, and names the other nodes as silent.
 
 **Test.** `TestStatusDoesNotGoByAReplicaThatIsCutOffFromItsGroup` in `internal/node`.
 

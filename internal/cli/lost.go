@@ -33,25 +33,30 @@ func describeLost(p page, files []client.LostFile) {
 	}
 	p.line("VERSIONS\tSIZE\tSTATE\tPATH")
 	for _, f := range files {
-		last, state := "head", "lost"
+		versions, state := fmt.Sprintf("v%d to head", f.FromVersion), "lost"
 		if f.UntilVersion != 0 {
-			last = fmt.Sprint("v", f.UntilVersion-1)
+			versions = fmt.Sprintf("v%d to v%d", f.FromVersion, f.UntilVersion-1)
+		} else if f.Branch != "" {
+			versions = "branch " + printable(f.Branch)
 		}
 		if f.MayReturn {
 			state = "on nodes that are down"
 		}
-		p.line("v%d to %s\t%s\t%s\t%s", f.FromVersion, last, formatBytes(f.Size), state, printable(f.Path))
+		p.line("%s\t%s\t%s\t%s", versions, formatBytes(f.Size), state, printable(f.Path))
 	}
 }
 
-// lostAtHead returns the paths whose newest content cannot be read.
-func lostAtHead(ctx context.Context, c *client.Client, namespace string) (map[string]bool, error) {
+// lostAtHead returns the paths whose newest content cannot be read, or that of the branch which the address names.
+func lostAtHead(ctx context.Context, c *client.Client, at client.Address) (map[string]bool, error) {
 	paths := map[string]bool{}
-	for file, err := range c.ListLost(ctx, namespace) {
-		if err != nil || file.UntilVersion != 0 {
+	for file, err := range c.ListLost(ctx, at.Namespace) {
+		atHead := file.UntilVersion == 0 && file.Branch == ""
+		if err != nil || !atHead && at.Ref == "" {
 			return paths, err
 		}
-		paths[file.Path] = true
+		if atHead || file.Branch == at.Ref {
+			paths[file.Path] = true
+		}
 	}
 	return paths, nil
 }

@@ -160,7 +160,7 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 			return err
 		}
 	}
-	if s.lost, err = lostAtHead(ctx, c, to.Namespace); err != nil {
+	if s.lost, err = lostAtHead(ctx, c, asked); err != nil {
 		return err
 	}
 	for page, err := range c.Pages(ctx, to, client.ListOptions{Recursive: true, Blocks: true, Metadata: true, Limit: pageFiles}) {

@@ -5017,7 +5017,9 @@ type Counted struct {
 	// Every scheme that some pack has. A commit may ask for its own, and a change of the settings leaves old packs as they are.
 	Schemes []*varvepb.Scheme `protobuf:"bytes,65,rep,name=schemes,proto3" json:"schemes,omitempty"`
 	// The zones that its log has been told of are too few for one of its packs' schemes. The map may have more by now.
-	TooFewZones   bool `protobuf:"varint,225,opt,name=too_few_zones,json=tooFewZones,proto3" json:"too_few_zones,omitempty"`
+	TooFewZones bool `protobuf:"varint,225,opt,name=too_few_zones,json=tooFewZones,proto3" json:"too_few_zones,omitempty"`
+	// The last command that the replica has applied, by which the newer of two counts is known.
+	Applied       uint64 `protobuf:"varint,311,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5190,6 +5192,13 @@ func (x *Counted) GetTooFewZones() bool {
 		return x.TooFewZones
 	}
 	return false
+}
+
+func (x *Counted) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
 }
 
 // FindCall asks after a call that goes by its name alone.
@@ -5722,7 +5731,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
 	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x121\n" +
-	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\"\xbc\x05\n" +
+	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\"\xd7\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -5748,7 +5757,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\fleast_margin\x18\x18 \x01(\x11H\x00R\vleastMargin\x88\x01\x01\x12%\n" +
 	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
 	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12#\n" +
-	"\rtoo_few_zones\x18\xe1\x01 \x01(\bR\vtooFewZonesB\x0f\n" +
+	"\rtoo_few_zones\x18\xe1\x01 \x01(\bR\vtooFewZones\x12\x19\n" +
+	"\aapplied\x18\xb7\x02 \x01(\x04R\aappliedB\x0f\n" +
 	"\r_least_marginJ\x04\b\x03\x10\x04\"R\n" +
 	"\bFindCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x122\n" +

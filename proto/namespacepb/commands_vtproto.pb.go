@@ -2207,6 +2207,7 @@ func (m *Counted) CloneVT() *Counted {
 	r.RecodableBytes = m.RecodableBytes
 	r.MissingShards = m.MissingShards
 	r.TooFewZones = m.TooFewZones
+	r.Applied = m.Applied
 	if rhs := m.HeldWidest; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Scheme }); ok {
 			r.HeldWidest = vtpb.CloneVT()
@@ -7868,6 +7869,13 @@ func (m *Counted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Applied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.TooFewZones {
 		i--
 		if m.TooFewZones {
@@ -10556,6 +10564,9 @@ func (m *Counted) SizeVT() (n int) {
 	}
 	if m.TooFewZones {
 		n += 3
+	}
+	if m.Applied != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Applied))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23522,6 +23533,25 @@ func (m *Counted) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TooFewZones = bool(v != 0)
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			m.Applied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

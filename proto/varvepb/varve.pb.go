@@ -663,7 +663,9 @@ type LostFile struct {
 	FromVersion  uint64 `protobuf:"varint,3,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
 	UntilVersion uint64 `protobuf:"varint,4,opt,name=until_version,json=untilVersion,proto3" json:"until_version,omitempty"`
 	// Not all that it lacks is known to be gone: it reads again if nodes that are down return with their disks.
-	MayReturn     bool `protobuf:"varint,5,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	MayReturn bool `protobuf:"varint,5,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
+	// The branch whose own file it is. It then has no versions.
+	Branch        string `protobuf:"bytes,310,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +733,13 @@ func (x *LostFile) GetMayReturn() bool {
 		return x.MayReturn
 	}
 	return false
+}
+
+func (x *LostFile) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
 }
 
 type Grant struct {
@@ -6137,14 +6146,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\fR\x04from\"P\n" +
 	"\x10ListLostResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.varve.v1.LostFileR\x05files\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\x99\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xb2\x01\n" +
 	"\bLostFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
 	"\ffrom_version\x18\x03 \x01(\x04R\vfromVersion\x12#\n" +
 	"\runtil_version\x18\x04 \x01(\x04R\funtilVersion\x12\x1d\n" +
 	"\n" +
-	"may_return\x18\x05 \x01(\bR\tmayReturn\"L\n" +
+	"may_return\x18\x05 \x01(\bR\tmayReturn\x12\x17\n" +
+	"\x06branch\x18\xb6\x02 \x01(\tR\x06branch\"L\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\"\xb6\x01\n" +

@@ -59,7 +59,7 @@ type census struct {
 	fresh bool
 	// doubtCrashed also counts the packs that depend on stores which have crashed and are not checked yet.
 	doubtCrashed bool
-	// reports, if set, waits for the nodes to say which replicas lead. The last word is then theirs, and no group is woken.
+	// reports, if set, waits for the nodes to say which replicas lead. Those are asked too, the newest count stands, and no group is woken.
 	reports func() nodeReports
 }
 
@@ -106,19 +106,37 @@ func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster
 		return counts
 	}
 	// A replica that is cut off from its group answers with what it last heard, for as long as that lasts.
-	leaders, doubted := c.reports().leaders(), map[uint64]*finding[*pb.Counted]{}
+	leaders, silent := c.reports().leaders(), c.reports().silent()
+	doubted, others := map[uint64]*finding[*pb.Counted]{}, map[uint64][]uint64{}
 	var again []*clusterpb.Namespace
 	for i, count := range counts {
-		if node, _ := answeredBy.Load(count.ns.Id); count.err == nil && leaders[count.ns.Id] != nil && node != peerOf(leaders[count.ns.Id].Id).Node {
+		first, _ := answeredBy.Load(count.ns.Id)
+		// One that is silent may be a newer leader, of which only its followers know.
+		unsure := slices.ContainsFunc(count.ns.Replicas, func(replica uint64) bool { return silent[peerOf(replica).Node] })
+		var replicas []uint64
+		if unsure {
+			replicas = count.ns.Replicas
+		} else if leader := leaders[count.ns.Id]; leader != nil {
+			replicas = []uint64{leader.Id}
+		}
+		others[count.ns.Id] = filter(replicas, func(replica uint64) bool {
+			isSilent, asked := silent[peerOf(replica).Node]
+			return asked && !isSilent && first != peerOf(replica).Node
+		})
+		if count.err == nil && len(others[count.ns.Id]) > 0 {
 			again, doubted[count.ns.Id] = append(again, count.ns), &counts[i]
 		}
 	}
-	for _, second := range askAll(ctx, patience, m, again, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Answer, error) {
-		return f.meta.QueryReplica(ctx, ns, leaders[ns.Id].Id, c.query())
-	}) {
-		if second.err == nil {
-			doubted[second.ns.Id].answer = second.answer.Counted
+	for _, second := range askAll(ctx, patience, m, again, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+		newest := doubted[ns.Id].answer
+		for _, replica := range others[ns.Id] {
+			if answer, err := f.meta.QueryReplica(ctx, ns, replica, c.query()); err == nil && answer.Counted.GetApplied() >= newest.GetApplied() {
+				newest = answer.Counted
+			}
 		}
+		return newest, nil
+	}) {
+		doubted[second.ns.Id].answer = second.answer
 	}
 	return counts
 }

@@ -49,13 +49,21 @@ func (f *Fleet) refresh(ctx context.Context) (m *cluster.Map, leader uint32, err
 	return f.maps.Map(), leader, err
 }
 
-// ListNodes describes the members. While the root does not answer, what it says may be old.
+// ListNodes describes the members. While the root does not answer, what it says may be old, but a node that is silent is not called up.
 func (f *Fleet) ListNodes(ctx context.Context, _ *varvepb.ListNodesRequest) (*varvepb.ListNodesResponse, error) {
-	m, _, _ := f.refresh(ctx)
+	m, _, rootErr := f.refresh(ctx)
 	if err := meta.Permitted(ctx); err != nil {
 		return nil, err
 	}
-	return &varvepb.ListNodesResponse{Nodes: describe(m, m.Members())}, nil
+	members := m.Members()
+	nodes := describe(m, members)
+	if rootErr != nil && ctx.Err() == nil {
+		silent := f.askReports(m).silent()
+		for i, node := range members {
+			nodes[i].Up = nodes[i].Up && !silent[node.Id]
+		}
+	}
+	return &varvepb.ListNodesResponse{Nodes: nodes}, nil
 }
 
 func describe(m *cluster.Map, nodes []*clusterpb.Node) (described []*varvepb.Node) {

@@ -15,7 +15,7 @@ import (
 // census goes by the asker's word on nodes. It looks at only one layout of each scheme if the log knows that word of each node that it holds
 // shards on, and that it has left no pack in need.
 func census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
-	counted := &pb.Counted{NodesEpoch: h.NodesEpoch, Unprotected: h.UnprotectedPacks, Raising: h.RaisedIndex != 0, Settings: h.Settings}
+	counted := &pb.Counted{NodesEpoch: h.NodesEpoch, Unprotected: h.UnprotectedPacks, Raising: h.RaisedIndex != 0, Settings: h.Settings, Applied: h.Applied}
 	if h.PackBytes == 0 {
 		return counted
 	}
@@ -80,13 +80,13 @@ func countHeld(counted *pb.Counted, l *layout, lost bool) {
 	}
 }
 
-// listLost goes through the living files and then the dead. A page may end between any two.
+// listLost goes through the living files, then the dead, and then those of branches. A page may end between any two.
 func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostResponse {
 	page, stores, known := &varvepb.ListLostResponse{}, loadStores(rows), blockRows{}
 	if h.MendedIndex == h.TroubleIndex && h.FaultyPacks == 0 {
 		return page
 	}
-	if len(from) == 0 || from[0] != tableFiles && from[0] != tableDeadFiles {
+	if len(from) == 0 || from[0] != tableFiles && from[0] != tableDeadFiles && from[0] != tableIntents {
 		from = tableKey(tableFiles)
 	}
 	fallenBack := map[string]bool{}
@@ -97,27 +97,55 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostR
 	}
 	cursor := rows.Scan(from, tables.After(from[:1]))
 	defer cursor.Close()
+	branchOf := branchNames(rows)
 	for ; cursor.Valid(); cursor.Next() {
 		if len(page.Files) == defaultPageFiles || spent(rows) && !bytes.Equal(cursor.Key(), from) {
 			page.Next = bytes.Clone(cursor.Key())
 			return page
 		}
 		file, lost, gone := &pb.File{}, false, false
-		cursor.Read(file)
-		for _, b := range file.Blocks {
+		if from[0] != tableIntents {
+			cursor.Read(file)
+		} else if intent := new(pb.Intent); branchOf(numberOf(cursor.Key())) != "" {
+			if cursor.Read(intent); !intent.Implied {
+				file = intent.File
+			}
+		}
+		for _, b := range file.GetBlocks() {
 			pack := readPack(rows, known.named(rows, b.Sha256).Pack).Pack
 			lost, gone = lost || beyondParity(pack, stores.missing), gone || beyondParity(pack, stores.lost) && !fallenBack[string(b.Sha256)]
 		}
 		if lost {
 			found := &varvepb.LostFile{Path: string(cursor.Key()[1:]), Size: file.Size, FromVersion: file.Birth, MayReturn: !gone}
-			if from[0] == tableDeadFiles {
+			switch from[0] {
+			case tableDeadFiles:
 				found.Path, found.UntilVersion = pathOfDead(cursor.Key()), deathOf(cursor.Key())
+			case tableIntents:
+				found.Path, found.Branch, found.FromVersion = string(cursor.Key()[numberedBytes:]), branchOf(numberOf(cursor.Key())), 0
 			}
 			page.Files = append(page.Files, found)
 		}
 	}
-	if from[0] == tableFiles {
+	switch from[0] {
+	case tableFiles:
 		page.Next = tableKey(tableDeadFiles)
+	case tableDeadFiles:
+		page.Next = tableKey(tableIntents)
 	}
 	return page
+}
+
+// branchNames gives "" for a lease that has ended, or is a transaction's, whose files no mere reader may know of.
+func branchNames(rows *tables.Reader) func(lease uint64) string {
+	var last uint64
+	var name string
+	return func(id uint64) string {
+		if id != last {
+			lease := &pb.Lease{}
+			if last, name = id, ""; rows.Get(numberKey(tableLeases, id), lease) && lease.Transaction.GetBranch() {
+				name = lease.Transaction.Ref
+			}
+		}
+		return name
+	}
 }
