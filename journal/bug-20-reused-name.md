@@ -19,7 +19,7 @@ A bare `tiles@v1` that is kept outside such work, in a script or a bookmark, mea
 
 - A numbered ref may now be *bound*: `v42_id9223372036854775901`. The gateway checks the ID and takes it off, so every door and client takes such a ref, and no log sees one. It counts as the reader's ID in an outage. `pinned` always gives one.
 - The root marks a namespace whose name has been given before (any, once tombstones have been archived). Its S3 version IDs are bound, and it finds nothing under a bare one. A name's first owner still gives `v42`,
-  so IDs that are stored already keep working, and are safe from every successor that is made from now on. One that was made under format 2.10 has given out bare IDs, and must go on taking them.
+  so IDs that are stored already keep working, and are safe from every successor that is made from now on. One that was made under format 2.10 has given out bare IDs, and must go on taking them: the README's `old-successor`.
 - Listing markers and the console's links held the ID already. An upload's ID has its namespace's random salt.
 
 Two simpler rules were set aside. To begin a successor's versions above its predecessors' breaks P15, that versions are 1, 2, 3, …. To give no name twice breaks P29 and P30, and every tool that makes a bucket anew.

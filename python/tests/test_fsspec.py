@@ -76,6 +76,12 @@ def test_a_transaction_is_one_commit_and_reads_its_own_writes(client, fs, ns):
     assert fs.find(ns) == [f"{ns}/a", f"{ns}/d/moved", f"{ns}/e"]
 
 
+def test_get_fails_if_it_cannot_save_both_a_file_and_its_folder(fs, ns, tmp_path):
+    fs.pipe({f"{ns}/d/a": b"file", f"{ns}/d/a/b": b"inner"})
+    with pytest.raises((OSError, varve.VarveError)):
+        fs.get(f"{ns}/d", str(tmp_path / "d"), recursive=True)
+
+
 def test_a_transaction_that_fails_commits_nothing(client, fs, ns):
     other = new_namespace(client)
     fs.pipe({f"{ns}/count": b"1", f"{other}/input": b"input"})
