@@ -32,3 +32,10 @@ A build without numbers is still heard, and is not fenced.
 
 **What the kept room costs.** Two new files, 128 KiB, and three syncs at a start; a save takes one sync where it took two. On a file system that copies on write, or one that was full before the files were made,
 a voter hears no restarted peer until it has room. An earlier build does not read the new files, and is told the numbers by its peers.
+
+**Read errors and the record.** A bad sector cannot be overwritten in part, so one in either file failed the host at every start. Such a file is now made anew (`TestABadSectorInTheRecordOfStartsDoesNotFailEveryStart`).
+A host that [runs without its log](bug-14-bad-sector.md) wrote an empty record over one that it could not read just then, and now leaves it (`TestAReadErrorThatPassesMakesAHostForgetNoStart`).
+It also saved its own number only at a clean stop, so after a crash its peers could take it for an earlier start, and wait for it for good (`TestAHostThatCannotReadItsLogCountsOnAfterACrash`).
+
+**Why a voter that cannot save stays deaf.** It may not even answer probes. If two such voters let a copy recover and then restart, they have forgotten it, and can recover through the original.
+The copy with one and the original with the other are then two majorities.

@@ -12,7 +12,7 @@
 - The tables' scrub takes a file that goes on giving EIO for damaged, and the Raft log's retires the segment.
 - A start that twice meets EIO, and finds a file of the Raft log or the tables that does not read, goes on with a host that has failed (`consensus/unreadable.go`). The node serves its shards and clients,
   and `status` says `META_DISK_FAILED`. The error may pass, and the files may be a last copy, so they stay as they are and the file is read again every few seconds. If it reads, the replicas open.
-  After three failures the node asks the root's leave to set them aside, as for damage that it meets while it runs. If that is refused it reports its replicas lost, so that no group waits for them and those that can replace them do, and goes on reading.
+  Once it has failed for two minutes the node asks the root's leave to set them aside, as for damage that it meets while it runs. If that is refused it reports its replicas lost, so that no group waits for them and those that can replace them do, and goes on reading.
 
 **Tests.** `bad_sector_test.go` in `store`, `tables` and `raftlog`; `TestAStoreThatCannotReadItsIndexRebuildsIt`, `TestAHostStartsOverABadSector`,
 `TestANodeWithABadSectorInItsLogStartsAndIsRebuilt`, `TestAClusterThatRestartsNeedsNoOperatorThoughOneLogHasABadSector`, `TestALogThatCannotBeReadStaysWhileAGroupNeedsItAndServesWhenTheErrorPasses`.

@@ -9,6 +9,9 @@ that load lasted. The group was short of a replica meanwhile.
 The reclaimer carries twice as much for followers, so other groups need not be slowed. A snapshot that is outrun all the same has lasted longer, and sets a slower pace. The pace ends when the follower keeps up, is absent or is removed,
 or the leader changes. Some command passes at least once a second, and the entries by which a group recovers or changes its members always do.
 
+At first a follower that answered heartbeats and got no further, as on a full disk, slowed its group for good. Now the writers are free as soon as a snapshot fails or waits for its turn,
+and once the follower has taken nothing in for 10 s (`TestAFollowerThatIsStuckDoesNotSlowItsGroupForEver`).
+
 **Test.** `TestAFollowerCatchesUpHoweverMuchIsWrittenDuringEachSnapshot` needs a fourth snapshot without the fix. As an expected failure it held each snapshot until 18 logs' worth had been written, which only an unbounded log could pass.
 It still does so for the first two. The third now lasts as long as the second, under all the load that the group takes, after a flood in another group.
 

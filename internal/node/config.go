@@ -60,6 +60,8 @@ type Config struct {
 	MaxLogBytes int64
 	Tick        time.Duration
 	LeaseLife   time.Duration
+	// ReadPatience is that of meta.Server.Rebuild.
+	ReadPatience time.Duration
 	// Beat is how long a busy gateway gathers small publishes; 0 means gateway.DefaultBeat. A leader gathers for half as long.
 	Beat time.Duration
 	// QueueDelay is that of gateway.Config.
@@ -108,7 +110,7 @@ func (c Config) withDefaults() (Config, error) {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):
 		return c, errs.New(errs.Invalid, "a node needs a directory and an address to listen on")
 	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
-		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter) < 0:
+		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadPatience) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.DownAfter < minDownAfter:
 		return c, errs.New(errs.Invalid, "a node cannot be marked down after less than %v", minDownAfter)

@@ -236,7 +236,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	group.Go(func() error { return n.watchDisks(ctx) })
 	group.Go(func() error { n.scrubIdentity(ctx, identity); return nil })
 	if n.server != nil {
-		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta) })
+		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta, n.ReadPatience) })
 	}
 	if n.store != nil {
 		group.Go(func() error { return n.store.AwaitDamage(ctx) })

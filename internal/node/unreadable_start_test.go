@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -44,7 +46,7 @@ func (o *outage) runWithBadLog(disk node.Config) *failingReads {
 		}
 		return strings.HasPrefix(path, "/node/meta/log/") && !gone.Load()
 	}))
-	spoiled.FS = errorfs.Wrap(disk.FS, reads)
+	spoiled.FS, spoiled.ReadPatience = errorfs.Wrap(disk.FS, reads), time.Second
 	o.run(spoiled)
 	return reads
 }
@@ -110,7 +112,7 @@ func TestANodeThatOpensItsPartsAnewOnADiskThatFailsReadsDoesNotEnd(t *testing.T)
 		}
 		return true
 	}))
-	spoiled.FS = errorfs.Wrap(disk.FS, reads)
+	spoiled.FS, spoiled.ReadPatience = errorfs.Wrap(disk.FS, reads), time.Second
 	o.run(spoiled)
 	o.await("it has tried again and again", func() bool {
 		select {
@@ -123,4 +125,48 @@ func TestANodeThatOpensItsPartsAnewOnADiskThatFailsReadsDoesNotEnd(t *testing.T)
 	reads.chosen.Store(nil)
 	o.commit("n3")
 	o.await("the files are deleted, since their groups are whole", func() bool { return !isSetAside(disk) })
+}
+
+// One disk goes back, and none is lost.
+func TestAReadErrorThatPassesBesideAnUnseenRollbackLosesNoCommit(t *testing.T) {
+	o := newOutage(t, "abc")
+	holder, old, away := o.voters[0], o.voters[1], o.voters[2]
+	behind := o.end(true, away)[0]
+	o.commit(holder)
+	image := o.image(old)
+	o.commit(holder)
+	disk := o.end(true, holder, old)[0]
+	reads := &failingReads{}
+	reads.chosen.Store(new(func(path string) bool { return strings.HasPrefix(path, "/node/meta/log/") }))
+	disk.FS = errorfs.Wrap(disk.FS, reads)
+	o.run(disk, image, behind)
+	for range 4 {
+		o.expectNoAnswer(away)
+	}
+	reads.chosen.Store(nil)
+	o.commit(away)
+}
+
+func TestLogsThatCannotBeReadOnSeveralNodesAtOnceServeWhenTheErrorPasses(t *testing.T) {
+	t.Parallel()
+	for _, failing := range []int{2, 3} {
+		t.Run(fmt.Sprint(failing), func(t *testing.T) {
+			o := newOutage(t, "abcab")
+			disks := o.end(true, o.voters[:failing]...)
+			var all []*failingReads
+			for _, disk := range disks {
+				all = append(all, o.runWithBadLog(disk))
+			}
+			for range 3 {
+				o.expectNoAnswer(o.nonVoters()[0])
+			}
+			if slices.ContainsFunc(disks, isSetAside) {
+				t.Fatal("a log that its group needs was set aside")
+			}
+			for _, reads := range all {
+				reads.chosen.Store(nil)
+			}
+			o.commit(o.voters[0])
+		})
+	}
 }

@@ -251,6 +251,7 @@ func (r *replica) survey() (s survey) {
 		}
 		s.restless = s.restless || !f.idle
 		r.stretchFor(f, p)
+		f.snapshot.pace.watch(r.host.loop.ticks, p.Match, streaming)
 		lapped := f.lap.tick(p.Match, r.commit)
 		if p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || lapped) {
 			f.snapshot.pace = pace{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
@@ -187,7 +188,8 @@ func (h *Host) start(group uint64, campaign bool) error {
 	}
 	r.takeStanding(h.replica(group))
 	if err != nil {
-		r.damaged.Store(h.stopped() == nil)
+		// A read error may pass, and says nothing against the log. One that lasts is found by the scrub.
+		r.damaged.Store(h.stopped() == nil && !errors.Is(err, syscall.EIO))
 		err = r.refusal(err)
 		r.reason.Store(&err)
 	}

@@ -15,13 +15,18 @@ const (
 	pacedLogs = stretchFactor / 8
 	// longestDebtTicks is the most that one large command holds up the others.
 	longestDebtTicks = 2 * electionTicks
+	// stuckTicks without an entry taken in show that a follower is not held back by the load.
+	stuckTicks = 20 * electionTicks
 )
 
-// pace is what a group may write for one follower's sake. It ends when that keeps pace or is absent.
+// pace is what a group may write for one follower's sake. It ends when that keeps pace, is absent or gets no further.
 type pace struct {
 	begunAt   uint64 // the tick at which the last snapshot began
 	stretched bool   // that one has arrived, and the log was stretched for it
 
+	match, movedAt uint64 // the follower's last entry, and when it last took that or a snapshot in
+
+	due          int64 // the bytes per tick for the next snapshot
 	bytesPerTick int64 // 0 unless the writers are slowed
 	credit       int64 // in bytes
 	creditedAt   uint64
@@ -29,10 +34,26 @@ type pace struct {
 
 func (p *pace) snapshotBegins(now uint64, maxLogBytes int64) {
 	if p.stretched {
-		p.bytesPerTick = max(1, pacedLogs*maxLogBytes/int64(now-p.begunAt+1))
-		p.credit, p.creditedAt = 0, now
+		p.due = max(1, pacedLogs*maxLogBytes/int64(now-p.begunAt+1))
 	}
-	p.begunAt, p.stretched = now, false
+	p.bytesPerTick, p.credit, p.creditedAt = p.due, p.due, now
+	p.begunAt, p.movedAt, p.stretched = now, now, false
+}
+
+// snapshotFails frees the writers. One that has only waited for its turn slows them again when it begins anew.
+func (p *pace) snapshotFails(err error) {
+	if p.bytesPerTick = 0; !errs.Is(err, errs.Overloaded) {
+		p.due = 0
+	}
+}
+
+// watch frees the writers of a follower that answers, and takes nothing in.
+func (p *pace) watch(now, match uint64, streaming bool) {
+	if streaming || match > p.match {
+		p.match, p.movedAt = match, now
+	} else if now > p.movedAt+stuckTicks {
+		p.bytesPerTick = 0
+	}
 }
 
 // allowance returns the bytes that may be proposed now. What is not used is kept only for a short while.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
@@ -70,4 +71,49 @@ func TestAFollowerCatchesUpHoweverMuchIsWrittenDuringEachSnapshot(t *testing.T) 
 		c.inside(1, func(r *replica) { free = r.follower(id(2)).snapshot.pace.bytesPerTick == 0 })
 		return free
 	})
+}
+
+// Each answers heartbeats, so it is never absent.
+func TestAFollowerThatIsStuckDoesNotSlowItsGroupForEver(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"busy", "failing", "not syncing"} {
+		t.Run(how, func(t *testing.T) {
+			c := newCluster(t, 2, Config{})
+			c.found(1, 1)
+			c.change((*Host).AddLearner, 1, id(2))
+			gate := make(chan struct{})
+			defer close(gate)
+			switch how {
+			case "busy":
+				for range maxSnapshots {
+					c.host(2).receiving <- struct{}{}
+				}
+			case "failing":
+				c.nodes[2].fs.SetHook(func(op disktest.Op, path string) error {
+					if op == disktest.Create && strings.Contains(path, "import") {
+						return syscall.ENOSPC
+					}
+					return nil
+				})
+			}
+			if must(t, c.host(2).Join(1, id(2))); how == "not syncing" {
+				c.verify(1, 1, 2)
+				c.nodes[2].fs.SetHook(func(op disktest.Op, path string) error {
+					if op == disktest.Sync && strings.Contains(path, "/log/") {
+						<-gate
+					}
+					return nil
+				})
+			}
+			c.commit(1, 1, 0)
+			c.passTicks(1, 2*electionTicks)
+			// As after a second snapshot that was outrun: about one of these commands passes in a second.
+			c.inside(1, func(r *replica) {
+				p := &r.follower(id(2)).snapshot.pace
+				p.stretched = true
+				p.snapshotBegins(r.host.loop.ticks, 1)
+			})
+			c.commit(1, 1000, 100)
+		})
+	}
 }

@@ -123,6 +123,7 @@ func (r *replica) snapshotEnded(s *outgoingSnapshot, to ReplicaID, term, index u
 	}
 	r.rouse()
 	if err != nil {
+		s.pace.snapshotFails(err)
 		s.backoffTicks = min(2*s.backoffTicks+1, maxBackoffTicks)
 		if errs.Is(err, errs.Overloaded) {
 			s.backoffTicks, s.queuedUntil = heartbeatTicks, r.host.loop.ticks+electionTicks

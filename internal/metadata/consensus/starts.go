@@ -43,6 +43,7 @@ type starts struct {
 	saves    uint64 // the number of the newest record
 	reserved bool   // both files are known to outlast a loss of power
 	failing  bool
+	unread   bool        // a host that runs no replica could not read them, and so saves none over them
 	handedOn atomic.Bool // they are saved for the last time
 }
 

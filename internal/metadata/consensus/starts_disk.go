@@ -36,6 +36,13 @@ func (h *Host) loadStarts() {
 	c, s, own := h.config, &h.starts, uint64(0)
 	for _, path := range []string{c.Dir + startsSuffix, c.startsPath(0), c.startsPath(1)} {
 		saved, number, err := readStarts(c, path)
+		switch {
+		case !errors.Is(err, syscall.EIO):
+		case h.integrity.unreadable != "":
+			s.unread = true // The error may pass with that of the log.
+		default:
+			_ = c.FS.Remove(path) // A bad sector could not be overwritten in part. If this fails, so may a save.
+		}
 		if ignoreMissing(err) != nil {
 			c.Log.Warn("a record of the nodes' starts cannot be read", "path", path, "error", err)
 		} else if err == nil {
@@ -86,7 +93,7 @@ func (h *Host) saveStarts() {
 	c, s := h.config, &h.starts
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	if !s.unsaved.Swap(false) {
+	if s.unread || !s.unsaved.Swap(false) {
 		return
 	}
 	saved := &consensuspb.Starts{Own: s.own.Load()}

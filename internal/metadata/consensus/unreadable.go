@@ -35,6 +35,7 @@ func openUnreadable(config Config, cause error) (*Host, error) {
 		return nil, errors.Join(cause, err, h.closeDisk())
 	}
 	h.loadStarts()
+	h.saveStarts() // No loop will, and after a crash its peers would take the next start for an earlier one.
 	h.loop.end()
 	h.opened.Store(true)
 	config.Net.Handle(kindBatch, h.receive)

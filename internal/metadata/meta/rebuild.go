@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,10 @@ import (
 const (
 	rebuildInterval = 250 * time.Millisecond
 	remindInterval  = time.Minute
-	// A file that could not be read at the start is given up only after it has failed so many more times.
-	leastRereads, rereadInterval = 3, 2 * time.Second
+	// A file that could not be read at the start is given up only after it has failed so many more times, and for so long.
+	// That outlasts the reset of a controller, or a path's failing over: a log that is given up counts as a lost disk.
+	leastRereads, defaultReadPatience = 3, 2 * time.Minute
+	rereadInterval                    = 2 * time.Second
 	// wholeVoters is enough for a group to lose one more, also where it would like more.
 	wholeVoters = 3
 )
@@ -39,15 +42,18 @@ type rebuilder struct {
 	// rereads have failed of a file that kept the host from opening. hadLeave says that the root has been asked with success.
 	rereads  int
 	rereadAt time.Time
+	giveUpAt time.Time
 	hadLeave bool
 }
 
 // Rebuild gives up a damaged log and tables, and then returns ErrSetAside. In the server that is opened next, it
 // has the old replicas count as dropped, so that they are replaced, and deletes the files once their groups are whole.
-// It returns ErrReadable if a read error has passed. Otherwise it returns nil when ctx ends.
-func (s *Server) Rebuild(ctx context.Context, root *Client) error {
+// It returns ErrReadable if a read error has passed, for which it waits readPatience (0 means 2 min) before it gives up
+// anything. Otherwise it returns nil when ctx ends.
+func (s *Server) Rebuild(ctx context.Context, root *Client, readPatience time.Duration) error {
 	keeps, err := s.host.HasAside()
 	b := &rebuilder{Server: s, root: root, keeps: keeps || err != nil, rereadAt: time.Now()}
+	b.giveUpAt = b.rereadAt.Add(cmp.Or(readPatience, defaultReadPatience))
 	for {
 		switch err := b.step(ctx); {
 		case errors.Is(err, ErrSetAside), errors.Is(err, ErrReadable):
@@ -104,7 +110,7 @@ func (b *rebuilder) reread(ctx context.Context, blank bool) error {
 	if b.rereadAt = time.Now(); b.host.Readable() {
 		return ErrReadable
 	}
-	if b.rereads++; b.rereads < leastRereads || blank || b.hadLeave {
+	if b.rereads++; b.rereads < leastRereads || time.Now().Before(b.giveUpAt) || blank || b.hadLeave {
 		return nil
 	}
 	// The root may be waiting for this very file.

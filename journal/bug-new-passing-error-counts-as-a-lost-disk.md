@@ -1,0 +1,18 @@
+# Bug. A read error that passed counted as a lost disk
+
+**How it showed.** C is away while A and B commit. B goes back to an image, unseen, and A starts while some reads of its disk fail. B and C went on without those commits, though A's files were whole
+and only one disk had gone back (P94).
+
+**Cause.** A replica that says it has no log is done without, like an emptied disk. Two paths said so too soon.
+
+- A node that [starts without its log](bug-14-bad-sector.md) gave it up after 6 to 14 s, which is less than the reset of a controller.
+- A replica whose own start met one read error in the tables, on a host that had opened, counted as damaged at once.
+
+**Fix.** The first now waits two minutes, as the scrub does, before it gives anything up or asks to set it aside. The second answers with the end of its log, as a replica on a failed disk does,
+until the scrub finds that the error lasts. An error that outlasts that is a lost disk, and beside an unseen rollback it is [that limit](bug-new-emptied-beside-rolled-back.md).
+
+**Tests.** `TestAReadErrorThatPassesBesideAnUnseenRollbackLosesNoCommit` and `TestOneFailedReadAtAReplicasStartBesideAnUnseenRollbackLosesNoCommit` lose the commits without it.
+`TestLogsThatCannotBeReadOnSeveralNodesAtOnceServeWhenTheErrorPasses` held before.
+
+**Cost.** If another voter restarts beside a real bad sector, their group waits two minutes. In the second case it waits only if that replica alone has the newest entry, but then until its node restarts
+and reads, or the next scrub has met the sector.
