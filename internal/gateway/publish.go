@@ -59,6 +59,8 @@ type Destination struct {
 	Hold bool
 	// Call, if set, is the same in every attempt at one write, which is then applied once.
 	Call []byte
+	// Attempt says more of this one. It may be filled in until the commit.
+	Attempt *pb.Attempt
 }
 
 // Publish is one commit in the making: its changes are added, its bytes go to the stores as they
@@ -120,12 +122,28 @@ func (g *Gateway) Begin(ctx context.Context, to Destination, mostBytes int64) (*
 
 // Add adds a change. For a put it reads the content to its end; for any other change content is nil.
 func (p *Publish) Add(change *varvepb.Change, content Content) error {
-	return p.AddLogged(&pb.Change{Change: change}, content)
+	added := &pb.Change{Change: change, IfEtag: change.GetIfEtag()}
+	if added.IfEtag != "" {
+		ofOneFile := change.GetPut() != nil || change.GetDelete() != nil && !change.GetDelete().MissingOk && !change.Recursive
+		if !ofOneFile || p.to.Transaction == "" {
+			return errs.New(errs.Invalid, "if_etag is for a put or delete of one file in a transaction or a branch; give %q an if_version", change.Path)
+		}
+		change.IfEtag = "" // The log has its own field.
+	}
+	return p.AddLogged(added, content)
 }
 
 // AddLogged is Add for a change as the log takes it. A put that reuses blocks has no content. The change's Object
 // may be filled in until the next call, since it tells of the content.
-func (p *Publish) AddLogged(added *pb.Change, content Content) error {
+func (p *Publish) AddLogged(added *pb.Change, content Content) (err error) {
+	if from := added.GetChange().GetCopy(); from != nil {
+		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+	} else if from := added.GetChange().GetRestore(); from != nil {
+		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+	}
+	if err != nil {
+		return err
+	}
 	if err := namespace.CheckLogged(added); err != nil {
 		return err
 	}
@@ -138,7 +156,6 @@ func (p *Publish) AddLogged(added *pb.Change, content Content) error {
 		p.blocks += len(added.Blocks)
 		return nil
 	}
-	var err error
 	if p.upload == nil {
 		if p.upload, err = p.g.beginUpload(p.uploading, p.ns, p.to, p.mostBytes); err != nil {
 			return p.g.checkSuccessor(p.ctx, p.ns, err)
@@ -212,7 +229,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	piece.Call, piece.Awaited = p.to.Call, p.to.Transaction != ""
+	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
 	if p.upload != nil {
 		p.upload.dropIntake()
 	}

@@ -166,6 +166,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Tombstone = m.Tombstone.CloneVT()
 	r.Epoch = m.Epoch
 	r.ReplicaSet = m.ReplicaSet.CloneVT()
+	r.Successor = m.Successor
 	if rhs := m.Founders; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -271,6 +272,7 @@ func (m *Key) CloneVT() *Key {
 	r.Admin = m.Admin
 	r.Revoked = m.Revoked
 	r.Epoch = m.Epoch
+	r.SignedOutUnix = m.SignedOutUnix
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*varvepb.Grant, len(rhs))
 		for k, v := range rhs {
@@ -586,6 +588,7 @@ func (m *CreateNamespace) CloneVT() *CreateNamespace {
 	r.Id = m.Id
 	r.Name = m.Name
 	r.Replicas = m.Replicas
+	r.MarkSuccessor = m.MarkSuccessor
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Settings }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -1173,6 +1176,18 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Successor {
+		i--
+		if m.Successor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.ReplicaSet != nil {
 		size, err := m.ReplicaSet.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1471,6 +1486,13 @@ func (m *Key) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SignedOutUnix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedOutUnix))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -2259,6 +2281,18 @@ func (m *CreateNamespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkSuccessor {
+		i--
+		if m.MarkSuccessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Replicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
 		i--
@@ -2642,6 +2676,9 @@ func (m *Namespace) SizeVT() (n int) {
 		l = m.ReplicaSet.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Successor {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2752,6 +2789,9 @@ func (m *Key) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.SignedOutUnix != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedOutUnix))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3081,6 +3121,9 @@ func (m *CreateNamespace) SizeVT() (n int) {
 	}
 	if m.Replicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
+	}
+	if m.MarkSuccessor {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4653,6 +4696,26 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Successor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Successor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5265,6 +5328,25 @@ func (m *Key) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedOutUnix", wireType)
+			}
+			m.SignedOutUnix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedOutUnix |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7003,6 +7085,26 @@ func (m *CreateNamespace) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkSuccessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarkSuccessor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -793,7 +793,9 @@ type Key struct {
 	// It may do anything: in every namespace, to nodes, and to keys.
 	Admin bool `protobuf:"varint,4,opt,name=admin,proto3" json:"admin,omitempty"`
 	// In the order of their namespaces.
-	Grants        []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	Grants []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	// From RevokeKey: the gateways that could not be told. One that runs takes the key until it hears from another node.
+	UnheardBy     []string `protobuf:"bytes,215,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +861,13 @@ func (x *Key) GetAdmin() bool {
 func (x *Key) GetGrants() []*Grant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *Key) GetUnheardBy() []string {
+	if x != nil {
+		return x.UnheardBy
 	}
 	return nil
 }
@@ -2204,8 +2213,8 @@ type DrainNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cancel bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	// If set, a change is made only if the record has had none since this epoch of the map, so that a copy of the request which arrives
-	// late undoes nothing. Otherwise it is a conflict with `stale_request`, whose `head` is the epoch to ask again with. Begin with 0.
+	// A change is made only if the record has had none since this epoch of the map, so that a copy of the request which arrives
+	// late undoes nothing. Otherwise it is a conflict with `stale_request`, whose `head` is the epoch to ask again with. Begin with 0, or none.
 	SeenEpoch     *uint64 `protobuf:"varint,100,opt,name=seen_epoch,json=seenEpoch,proto3,oneof" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3333,7 +3342,9 @@ type Change struct {
 	Op isChange_Op `protobuf_oneof:"op"`
 	// A condition on `path`, or on each path under it that is changed: its version, or 0 for absent.
 	// It says nothing of the source of a copy or a move.
-	IfVersion     *uint64 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	IfVersion *uint64 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	// The same for a put or delete of one file in a transaction or a branch, whose own files have no version: its etag.
+	IfEtag        string `protobuf:"bytes,205,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3430,6 +3441,13 @@ func (x *Change) GetIfVersion() uint64 {
 		return *x.IfVersion
 	}
 	return 0
+}
+
+func (x *Change) GetIfEtag() string {
+	if x != nil {
+		return x.IfEtag
+	}
+	return ""
 }
 
 type isChange_Op interface {
@@ -6129,7 +6147,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"may_return\x18\x05 \x01(\bR\tmayReturn\"L\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
-	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\"\x96\x01\n" +
+	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\"\xb6\x01\n" +
 	"\x03Key\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -6137,7 +6155,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"secret_key\x18\x03 \x01(\tR\tsecretKey\x12\x14\n" +
 	"\x05admin\x18\x04 \x01(\bR\x05admin\x12'\n" +
-	"\x06grants\x18\x05 \x03(\v2\x0f.varve.v1.GrantR\x06grants\"{\n" +
+	"\x06grants\x18\x05 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x1e\n" +
+	"\n" +
+	"unheard_by\x18\xd7\x01 \x03(\tR\tunheardBy\"{\n" +
 	"\x10CreateKeyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12'\n" +
@@ -6352,7 +6372,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bif_empty\x18\x03 \x01(\bR\aifEmpty\"\x19\n" +
-	"\x17DeleteNamespaceResponse\"\x97\x02\n" +
+	"\x17DeleteNamespaceResponse\"\xb1\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12!\n" +
@@ -6361,7 +6381,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\v2\x0e.varve.v1.CopyH\x00R\x04copy\x12-\n" +
 	"\arestore\x18\a \x01(\v2\x11.varve.v1.RestoreH\x00R\arestore\x12\"\n" +
 	"\n" +
-	"if_version\x18\x06 \x01(\x04H\x01R\tifVersion\x88\x01\x01B\x04\n" +
+	"if_version\x18\x06 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12\x18\n" +
+	"\aif_etag\x18\xcd\x01 \x01(\tR\x06ifEtagB\x04\n" +
 	"\x02opB\r\n" +
 	"\v_if_version\"\xda\x01\n" +
 	"\x03Put\x12!\n" +
