@@ -77,3 +77,22 @@ func TestTheRootWaitsForAVoterThatIsBackEmptyAtANewAddress(t *testing.T) {
 	o.run(empty)
 	o.commit(o.voters[1])
 }
+
+// This is what the wait above is for. Only one disk goes back, and none is lost.
+func TestASecondMachineWithAnAbsentVotersNameLetsNoRollbackLoseACommit(t *testing.T) {
+	o := newOutage(t, "abc")
+	holder, old, away := o.voters[0], o.voters[1], o.voters[2]
+	behind := o.end(true, away)[0]
+	o.commit(holder)
+	image := o.image(old)
+	o.commit(holder)
+	disk := o.end(true, holder, old)[0]
+	second := disk
+	second.FS, second.Advertise, second.Join = disktest.New(), "elsewhere:1", []string{away + ":1"}
+	o.run(second, image, behind)
+	o.expectNoAnswer(away)
+	o.expectNoAnswer(away)
+	o.stopSeen(holder)
+	o.run(disk)
+	o.commit(away)
+}
