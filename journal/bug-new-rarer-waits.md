@@ -13,3 +13,5 @@ would [go on without their commits](bug-new-emptied-beside-rolled-back.md), wher
 **The empty disk has a new address, and the root waits: open.** A disk at the voter's own address shows that the voter is not there. One that asks for its name from elsewhere may be a second machine that was given the name by mistake,
 while the voter is cut off with the newest commits. To believe it would let one rollback lose them (P94). `status` names the wait, and `node rm` or the old address ends it.
 `TestTheRootWaitsForAVoterThatIsBackEmptyAtANewAddress` shows it as an expected failure.
+We tried it: a root's voter whose address was silent counted as lost once a blank disk had asked for its name. That ended the wait, and lost an acknowledged commit with one rollback and no lost disk
+(`TestASecondMachineWithAnAbsentVotersNameLetsNoRollbackLoseACommit`). The other two voters see the same in both cases, so we took it back.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
@@ -95,4 +96,20 @@ func TestASecondMachineWithAnAbsentVotersNameLetsNoRollbackLoseACommit(t *testin
 	o.stopSeen(holder)
 	o.run(disk)
 	o.commit(away)
+}
+
+func TestAStrangerAtAMembersAddressNeitherJoinsNorFounds(t *testing.T) {
+	s := newSite(t)
+	nodes := s.found("abc")
+	must(t, nodes[2].stop())
+	s.awaitSettled(nodes[:2])
+	config := blank("stranger", "c")
+	config.Advertise = nodes[2].Advertise
+	stranger := s.start(config)
+	s.expectInit(stranger, errs.Conflict)
+	for until := time.Now().Add(2 * downAfter); time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+		if standing := s.greet(stranger, ""); standing.GetClusterId() != "" {
+			t.Fatalf("it is a member: %v", standing)
+		}
+	}
 }
