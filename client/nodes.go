@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -130,9 +131,11 @@ type StopVerdict struct {
 }
 
 // OkToStop says whether reads and writes would go on without the nodes. It reserves nothing, and a no is no error.
+// The same nodes are asked about at the same gateway, since only that one can go on with the stores' reading.
 func (c *Client) OkToStop(ctx context.Context, nodes ...string) (StopVerdict, error) {
 	var out varvepb.OkToStopResponse
-	if err := c.anywhere().read(ctx, c.patiently(ctx, "OkToStop", &varvepb.OkToStopRequest{Names: nodes}, &out)); err != nil {
+	gateway := c.newRetrier(hashString(strings.Join(slices.Sorted(slices.Values(nodes)), " ")))
+	if err := gateway.read(ctx, c.patiently(ctx, "OkToStop", &varvepb.OkToStopRequest{Names: nodes}, &out)); err != nil {
 		return StopVerdict{}, err
 	}
 	return StopVerdict{OK: out.Ok, Reasons: orEmpty(out.Reasons)}, nil

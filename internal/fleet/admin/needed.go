@@ -25,6 +25,8 @@ const (
 	readingBytes, readingPatience = 64 << 20, 15 * time.Second
 	// A replica that has just started gets applyPatience to apply its log.
 	applyPatience, applyPoll = 5 * time.Second, 100 * time.Millisecond
+	// A sounding takes a page that has gone wrong again after this long.
+	setbackPause = time.Second
 )
 
 // removal is the question whether packs can do without some nodes. Rows say only where shards were put, and a store may have
@@ -37,6 +39,8 @@ type removal struct {
 	waiting []uint64
 	// passing says that the nodes only stop, which does no harm to a pack that cannot be read even with them.
 	passing bool
+	// began is set for a sounding, which may have hours of reading to lose.
+	began time.Time
 }
 
 func (r removal) objections(ctx context.Context, m *cluster.Map, patience time.Duration) (why reasons) {
@@ -99,27 +103,48 @@ func (r removal) appliedBy(ctx context.Context, ns *clusterpb.Namespace) (map[ui
 
 // countUnreadable stops at the first page that has any. Without a replica it asks the leader.
 func (r removal) countUnreadable(ctx context.Context, ns *clusterpb.Namespace, replica uint64, list *pb.ListHeld) (packs uint64, err error) {
-	for query, again := (&pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}}), false; ; {
-		var answer *pb.Answer
-		if replica == 0 {
-			answer, _, err = r.meta.Query(ctx, ns, query)
-		} else {
-			answer, err = r.meta.QueryReplica(ctx, ns, replica, query)
-		}
-		if err != nil {
-			return 0, err
-		}
-		if packs = uint64(r.countNeedy(ctx, ns.Id, answer.Held)); ctx.Err() != nil {
-			return 0, ctx.Err()
-		}
+	for {
+		var next []byte
 		// A pack may have been collected since it was listed, and a store may have been busy.
-		if again = packs > 0 && !again; again {
-			continue
+		if packs, next, err = r.countPage(ctx, ns, replica, list); packs > 0 {
+			packs, next, err = r.countPage(ctx, ns, replica, list)
 		}
-		if list.From = answer.Held.Next; packs > 0 || len(list.From) == 0 {
-			return packs, nil
+		for until := time.Now().Add(r.setbackPatience()); (packs > 0 || err != nil) && ctx.Err() == nil && time.Until(until) > setbackPause; {
+			time.Sleep(setbackPause)
+			packs, next, err = r.countPage(ctx, ns, replica, list)
+		}
+		if list.From = next; packs > 0 || err != nil || len(next) == 0 {
+			return packs, err
 		}
 	}
+}
+
+// setbackPatience is how long to wait for an election, a store's restart or a repair. To give up would cost all the reading so far.
+func (r removal) setbackPatience() time.Duration {
+	if r.began.IsZero() {
+		return 0
+	}
+	return min(time.Since(r.began), orderPatience)
+}
+
+// countPage finds nothing in a namespace that has been deleted meanwhile.
+func (r removal) countPage(ctx context.Context, ns *clusterpb.Namespace, replica uint64, list *pb.ListHeld) (packs uint64, next []byte, err error) {
+	if now := r.maps.Map().NamespaceByID(ns.Id); now == nil || now.Tombstone != nil {
+		return 0, nil, nil
+	}
+	var answer *pb.Answer
+	if query := (&pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}}); replica == 0 {
+		answer, _, err = r.meta.Query(ctx, ns, query)
+	} else {
+		answer, err = r.meta.QueryReplica(ctx, ns, replica, query)
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	if packs = uint64(r.countNeedy(ctx, ns.Id, answer.Held)); ctx.Err() != nil {
+		return 0, nil, ctx.Err()
+	}
+	return packs, answer.Held.Next, nil
 }
 
 // countNeedy counts the packs of a page that need the nodes, and the fallbacks that do and have a block's only copy.
@@ -185,9 +210,8 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 	for peer, readings := range asked {
 		calls.Go(func() {
 			for _, asked := range readings {
-				ctx, cancel := context.WithTimeout(ctx, readingPatience)
-				unsound, err := store.NewClient(r.net).Unsound(ctx, peer, asked.names, asked.spans)
-				if cancel(); err != nil {
+				unsound, err := r.unsound(ctx, peer, asked)
+				if err != nil {
 					return
 				}
 				mu.Lock()
@@ -199,6 +223,24 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 	}
 	calls.Wait()
 	return present
+}
+
+// unsound waits for its turn if the nodes only stop, since that can wait and the store's clients cannot.
+func (r removal) unsound(ctx context.Context, on transport.Peer, asked *reading) ([]byte, error) {
+	if r.passing {
+		// Or each in the queue would wait out a node that has failed.
+		whileUp, cancel := r.maps.WhileUp(ctx, on.Node)
+		defer cancel()
+		turns := r.soundings.turnsAt(on.Node)
+		if err := turns.Acquire(whileUp, 1); err != nil {
+			return nil, err
+		}
+		defer turns.Release(1)
+		ctx = whileUp
+	}
+	ctx, cancel := context.WithTimeout(ctx, readingPatience)
+	defer cancel()
+	return store.NewClient(r.net).Unsound(ctx, on, asked.names, asked.spans)
 }
 
 func markAll(marks map[block.ShardName]bool, names []byte, mark bool) {

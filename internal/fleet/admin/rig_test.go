@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
@@ -41,6 +43,8 @@ type rig struct {
 	gateway *gateway.Gateway
 	stores  map[uint32]*store.Store
 	ns      *clusterpb.Namespace
+	// onRead, if set, comes before each of a store's reads of a segment.
+	onRead atomic.Pointer[func(node uint32)]
 }
 
 func must(t *testing.T, err error) {
@@ -68,7 +72,13 @@ func newRig(t *testing.T) *rig {
 	Serve(net, server.Host(), sure, report)
 	must(t, membership.FoundRoot(server.Host(), &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(headNode))}))
 	for id := uint32(headNode + 1); id <= lastNode; id++ {
-		s, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Log: log})
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if hook := r.onRead.Load(); hook != nil && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") {
+				(*hook)(id)
+			}
+			return nil
+		}))
+		s, err := store.Open(store.Config{FS: disk, Dir: "store", Log: log})
 		must(t, err)
 		t.Cleanup(func() { _ = s.Close() })
 		s.Serve(mesh.Net(id))

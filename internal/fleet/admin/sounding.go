@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	// Its answer keeps for as long as it took, and this much longer.
 	answerKeeps     = 5 * time.Second
 	longestSounding = 7 * 24 * time.Hour
+	// All of a gateway's soundings together hold this many of a store's readers.
+	readingsPerStore = 2
 
 	stillSounding = "the other stores are still reading their shards of its packs; ask this gateway again"
 )
@@ -40,6 +44,12 @@ func (s *sounding) stale() bool {
 type soundings struct {
 	patience time.Duration
 	left     sync.Map // the question → *leftSounding
+	turns    sync.Map // a store's node → *semaphore.Weighted
+}
+
+func (all *soundings) turnsAt(node uint32) *semaphore.Weighted {
+	turns, _ := all.turns.LoadOrStore(node, semaphore.NewWeighted(readingsPerStore))
+	return turns.(*semaphore.Weighted)
 }
 
 // leftSounding is new each time that one is left, so that only the last timer ends it.
@@ -53,7 +63,7 @@ func (f *Fleet) askStores(ctx context.Context, stopping []uint32, t turnout) rea
 		return nil
 	}
 	return f.soundings.await(ctx, fmt.Sprint(stores), func(ctx context.Context) reasons {
-		return removal{Fleet: f, nodes: stores, answered: t.answered, passing: true}.objections(ctx, m, longestSounding)
+		return removal{Fleet: f, nodes: stores, answered: t.answered, passing: true, began: time.Now()}.objections(ctx, m, longestSounding)
 	})
 }
 

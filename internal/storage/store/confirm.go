@@ -30,6 +30,7 @@ func (s *Store) corrupt(name block.ShardName, span *storepb.Span) (bool, error) 
 	}
 	err := s.checkSpan(name, int(span.Offset), int(span.Length))
 	if errs.Is(err, errs.Damaged) || errs.Is(err, errs.NotFound) {
+		s.scrub(name) // The asker may tell nobody, and then nothing would mend it before the next pass.
 		return true, nil
 	}
 	return false, err
