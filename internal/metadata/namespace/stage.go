@@ -45,12 +45,12 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		t.Failure = nil
 		return told
 	}
-	completed, call := completedBy(commit.Changes), commit.Call
+	completed, call := completedBy(commit.Changes), newCall(commit.Call, fingerprint, commit.Attempt)
 	if t.Kind == pb.Transaction_KIND_SPILL {
 		t.Completes, completed = cmp.Or(completed, t.Completes), nil // It is the spill's commit that applies the put.
-		t.Call, call = call, nil
+		t.Call, t.Attempt, call.name = call.name, call.attempt, nil
 	}
-	if replayed := s.replayCall(call, fingerprint); replayed != nil {
+	if replayed := s.replayCall(call); replayed != nil {
 		return replayed
 	}
 	if err := s.checkCompletion(completed); err != nil {
@@ -74,7 +74,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		s.hold(lease, commit)
 		s.addJobs(lease, jobs)
 		if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && commit.Awaited {
-			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, Call: call})
+			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, Call: call.name})
 		}
 		p.markConditions(commit.Changes)
 		err = s.intend(lease, p)
@@ -82,7 +82,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 			s.claim(lease, change)
 		}
 		s.complete(completed, 0)
-		s.recordCall(call, fingerprint, 0)
+		s.recordCall(call, 0)
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
 		addRemovals(t, commit.Changes)
