@@ -12,7 +12,7 @@ and the next request to that gateway goes on waiting. It is dropped if nobody as
 
 What remains is a loss after a store has read its shard.
 
-**Tests.** `TestOkToStopSeesALossThatNothingHasReported` and `TestOkToStopSeesALastCopyInAFallback` in `internal/fleet/admin`. Without the fix both allow the stop. `TestASoundingOutlastsARequestAndItsAnswerIsGivenOnce` is for the long reading.
+**Tests.** `TestOkToStopSeesALossThatNothingHasReported` and `TestOkToStopSeesALastCopyInAFallback` in `internal/fleet/admin`. Without the fix both allow the stop. `TestASoundingOutlastsARequestAndItsAnswerIsGivenOnce` is for the long reading, and `TestAStoreThatFailsAfterItHasReadItsShardsIsNotCountedOn` for the second roll call.
 
-**Cost**, not measured. Each yes has all the other shards of the node's packs read: twice what it holds for three copies, and eight times for a 6+3 stripe, at no set pace. A rolling restart of full nodes takes that much longer.
+**Cost**, [measured later](bug-new-ok-to-stop-never-says-yes.md). Each yes has all the other shards of the node's packs read: twice what it holds for three copies, and eight times for a 6+3 stripe. A rolling restart of full nodes takes that much longer.
 Protocol: `ListHeld.more_nodes`. A leader of an older build lists only the first node's packs.

@@ -8,6 +8,6 @@
 The node then stays a member although the root has gone on without it once. That can do harm only if another of the root's disks had gone back as well, while the removal was sure to stop a namespace for good.
 Once the word has been given, `node rm` ends in success or in `unknown`, and never in a refusal.
 
-**Tests.** `TestARemovalThatTheRootWouldRefuseIsRefusedBeforeItDoesWithoutTheNode` and `TestTheRootFinishesNoRemovalThatCostsAMajorityUnlessItWasForced` in `internal/node`.
+**Tests.** `TestARemovalThatTheRootWouldRefuseIsRefusedBeforeItDoesWithoutTheNode` and `TestTheRootFinishesNoRemovalThatCostsAMajorityUnlessItWasForced` in `internal/node`. `TestARemovalThatIsRefusedAfterTheRootWasToldNotToWaitIsUnknown` in `internal/fleet/admin` is for the last sentence.
 
 **Cost.** A root that waits for a node, beside a voter that is marked as giving up its replicas, needs that node or `--force`. Protocol: the word has the field `unforced`. One from an older build counts as forced.
