@@ -12,7 +12,7 @@ During the documented loop clients' reads failed with `unavailable`, and five tu
 | A store told nobody of rot that it found beyond a shard's first 16 KiB. The answer stayed no until its scrub came by, in up to two weeks, and the rows did not know when they were gone through again. | The store scrubs such a shard at once, which reports it. |
 | One page that went wrong threw away the whole reading: in an election, while a store restarted, or since a namespace had been deleted. | The page is tried again for as long as the reading has taken, and at most a minute. A deleted namespace needs nothing. |
 
-**Tests.** `TestOkToStopLeavesMostOfAStoresReadersToItsClients` and the two `TestALongReadingIsNotLostTo…` in `internal/fleet/admin`, `TestWhetherSomeNodesMayStopIsAlwaysAskedOfTheSameGateway` in `client`,
+**Tests.** The two `Test…LeavesMostOfAStoresReadersToItsClients` and the two `TestALongReadingIsNotLostTo…` in `internal/fleet/admin`, `TestWhetherSomeNodesMayStopIsAlwaysAskedOfTheSameGateway` in `client`,
 and `TestRotThatOkToStopFindsIsRepairedAndTheStopIsThenAllowed` in `test/healing`. Each fails without its fix.
 
 **Cost.** No format or protocol changes. These are single runs of that cluster on four busy cores, with 6+3 stripes and 320 MB on each node.
@@ -21,8 +21,8 @@ and `TestRotThatOkToStopFindsIsRepairedAndTheStopIsThenAllowed` in `test/healing
 | --- | --- | --- |
 | shards in memory, one node: 2.1 to 3.1 GB are read | 0.2 to 0.3 s | 0.2 to 0.4 s |
 | the same for a zone of three nodes: 2.9 GB | 0.2 to 0.3 s | 0.4 to 0.5 s |
-| at 7 MB/s under steady writes, one node | no yes; reads fail | yes after 45 s; no call fails, and the slowest small read takes 0.1 s |
-| the same for a zone | | yes after 63 s |
+| at 7 MB/s under steady writes, one node | no yes in 110 s; reads stall for 40 s, and fail | yes after 45 s; no call fails, and the slowest small read takes 0.1 s |
+| the same for a zone | the same | yes after 63 s |
 
 So in a small cluster a yes takes about as long as one disk needs to read what it holds, and a zone costs little more than a node. With full disks of 16 TB that is about a day for each stop, by arithmetic.
-`node rm` reads as it did, unpaced and for at most a minute.
+`node rm` held all readers too, for up to a minute, and now takes the same turns. Where disks are fast it may read less in that minute.

@@ -14,7 +14,7 @@ func TestADrainedNodeIsNotRemovedUntilItsFallbacksHaveEnded(t *testing.T) {
 	r.lose(r.supersede("cited", old), 0, 1, 2)
 	r.lose(old, 1, 2)
 	node := old.Shards[0].Node
-	_, err := r.DrainNode(t.Context(), &varvepb.DrainNodeRequest{Name: nameOf(node)})
+	_, err := r.DrainNode(t.Context(), &varvepb.DrainNodeRequest{Name: nameOf(node), SeenEpoch: new(r.maps.Map().Epoch())})
 	must(t, err)
 	r.eventually("the namespace has heard of the drain", func() bool {
 		drain, err := r.GetDrain(t.Context(), &varvepb.GetDrainRequest{Name: nameOf(node)})

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -34,6 +35,7 @@ type Fleet struct {
 	meta      *meta.Client
 	silences  *silences
 	soundings soundings
+	turns     sync.Map // a store's node → *semaphore.Weighted
 }
 
 // New returns a Fleet, which needs no closing. downAfter is how long a node may be silent before it is marked down.

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"bytes"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,10 +15,22 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A store has 16 readers, for its clients too, and each namespace that is being gone through could hold one for seconds.
 func TestOkToStopLeavesMostOfAStoresReadersToItsClients(t *testing.T) {
 	r := newRig(t)
-	stopping := r.publish("cited").Shards[0]
+	r.wantFewReadings(func(shard *blockpb.Shard) { r.wantLeaveToStop(shard) })
+}
+
+func TestARemovalLeavesMostOfAStoresReadersToItsClients(t *testing.T) {
+	r := newRig(t)
+	r.wantFewReadings(func(shard *blockpb.Shard) {
+		r.markDown(shard.Node)
+		must(t, r.remove(shard.Node))
+	})
+}
+
+// A store has 16 readers, for its clients too, and each namespace that is being gone through could hold one for seconds.
+func (r *rig) wantFewReadings(askAbout func(*blockpb.Shard)) {
+	t, shard := r.t, r.publish("cited").Shards[0]
 	for i := range leastAskedAtOnce {
 		settings := &varvepb.Settings{Protection: new(block.Replicated), Copies: &block.Scheme{Data: 1, Parity: 4}}
 		_, err := r.gateway.CreateNamespace(t.Context(), &varvepb.CreateNamespaceRequest{Name: fmt.Sprint("ns", i), Settings: settings})
@@ -33,11 +47,14 @@ func TestOkToStopLeavesMostOfAStoresReadersToItsClients(t *testing.T) {
 		most = max(most, reading[node])
 	}
 	r.onRead.Store(new(func(node uint32) {
+		if !bytes.Contains(debug.Stack(), []byte("serveLacks")) {
+			return // The store's tidying reads too, but holds none of its readers.
+		}
 		count(node, 1)
 		time.Sleep(20 * time.Millisecond)
 		count(node, -1)
 	}))
-	r.wantLeaveToStop(stopping)
+	askAbout(shard)
 	mu.Lock()
 	defer mu.Unlock()
 	if most == 0 || most > 2 {

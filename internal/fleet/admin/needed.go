@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -23,6 +25,8 @@ import (
 const (
 	// A store is asked to read about readingBytes at a time, and has readingPatience for that.
 	readingBytes, readingPatience = 64 << 20, 15 * time.Second
+	// All of a gateway's readings together hold this many of a store's readers.
+	readingsPerStore = 2
 	// A replica that has just started gets applyPatience to apply its log.
 	applyPatience, applyPoll = 5 * time.Second, 100 * time.Millisecond
 	// A sounding takes a page that has gone wrong again after this long.
@@ -225,19 +229,24 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 	return present
 }
 
-// unsound waits for its turn if the nodes only stop, since that can wait and the store's clients cannot.
+func (f *Fleet) turnsAt(node uint32) *semaphore.Weighted {
+	turns, _ := f.turns.LoadOrStore(node, semaphore.NewWeighted(readingsPerStore))
+	return turns.(*semaphore.Weighted)
+}
+
+// unsound waits for its turn, since an operator can wait and the store's clients cannot.
 func (r removal) unsound(ctx context.Context, on transport.Peer, asked *reading) ([]byte, error) {
+	// Or each in the queue would wait out a node that has failed. A removal cannot go by marks, since a root that waits takes none back.
 	if r.passing {
-		// Or each in the queue would wait out a node that has failed.
 		whileUp, cancel := r.maps.WhileUp(ctx, on.Node)
 		defer cancel()
-		turns := r.soundings.turnsAt(on.Node)
-		if err := turns.Acquire(whileUp, 1); err != nil {
-			return nil, err
-		}
-		defer turns.Release(1)
 		ctx = whileUp
 	}
+	turns := r.turnsAt(on.Node)
+	if err := turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer turns.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, readingPatience)
 	defer cancel()
 	return store.NewClient(r.net).Unsound(ctx, on, asked.names, asked.spans)

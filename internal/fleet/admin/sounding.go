@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -15,8 +13,6 @@ const (
 	// Its answer keeps for as long as it took, and this much longer.
 	answerKeeps     = 5 * time.Second
 	longestSounding = 7 * 24 * time.Hour
-	// All of a gateway's soundings together hold this many of a store's readers.
-	readingsPerStore = 2
 
 	stillSounding = "the other stores are still reading their shards of its packs; ask this gateway again"
 )
@@ -44,12 +40,6 @@ func (s *sounding) stale() bool {
 type soundings struct {
 	patience time.Duration
 	left     sync.Map // the question → *leftSounding
-	turns    sync.Map // a store's node → *semaphore.Weighted
-}
-
-func (all *soundings) turnsAt(node uint32) *semaphore.Weighted {
-	turns, _ := all.turns.LoadOrStore(node, semaphore.NewWeighted(readingsPerStore))
-	return turns.(*semaphore.Weighted)
 }
 
 // leftSounding is new each time that one is left, so that only the last timer ends it.
