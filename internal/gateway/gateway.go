@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -69,16 +70,18 @@ type Gateway struct {
 	maps      *cluster.Cache
 	meta      *meta.Client
 	packs     *packs.Packs
+	asker     confirm.Asker
 	leases    *leases.Keeper
 	batches   batcher
 	meter     *meter
 	stopMeter context.CancelFunc
 	records   *records
+	readings  readings
 
 	commits, reads *admission.Limiter
 	refusals       struct{ buffers, staging, stalled atomic.Uint64 }
 
-	leaseLife, transactionLife time.Duration
+	leaseLife, transactionLife, readingPatience time.Duration
 	// outages has an outage for the ID of each namespace that was last found without a leader.
 	outages sync.Map
 	// clocks has a *clock for each namespace's ID.
@@ -117,6 +120,8 @@ func New(c Config) *Gateway {
 		packs:            packs.New(c.Net, c.Maps, buffers),
 		leases:           leases.NewKeeper(c.Meta, leaseLife, c.Log),
 		leaseLife:        leaseLife,
+		readings:         readings{open: map[readingKey]*reading{}},
+		readingPatience:  progressPatience,
 		smallCluster:     c.SmallCluster,
 		cores:            c.Cores,
 		transactionLife:  cmp.Or(c.TransactionLife, defaultTransactionLife),
@@ -132,6 +137,7 @@ func New(c Config) *Gateway {
 		spool:            c.Spool,
 		records:          newRecords(c.Log),
 	}
+	g.asker = confirm.Asker{Meta: c.Meta, Packs: g.packs}
 	g.commits, g.reads = newLimiters(cmp.Or(c.QueueDelay, DefaultQueueDelay))
 	g.batches = batcher{g: g, beat: cmp.Or(c.Beat, DefaultBeat), unproposed: map[uint32]int{}}
 	ctx, stop := context.WithCancel(context.Background())
