@@ -3,8 +3,8 @@
 
 To raise it again was not enough for `GeneratorExit`, `StopIteration` and `sys.exit(0)`, which pass for success: a coroutine that closed its file in a `finally` lost it in silence. Those now become `Invalid`.
 
-**Only its writer's `close` publishes a file.** The first fix still published a dropped file if all had seemed well, and read the interpreter's instructions to guess at that. But a file that outlives the handler, or is cut short
-between two `gzip` members, makes just the calls of a whole one. So did an unclosed zip or Parquet file, whose finalizer even gave it a valid end. Now a file that is dropped, or closed from any of Python's finalizers, is discarded with a warning.
+**Then only its writer's `close` published a file.** The first fix still published a dropped file if all had seemed well, and read the interpreter's instructions to guess at that. But a file that outlives the handler, or is cut short
+between two `gzip` members, makes just the calls of a whole one. So did an unclosed zip or Parquet file, whose finalizer even gave it a valid end. So a file that was dropped, or closed from any of Python's finalizers, was discarded with a warning.
 One that is left open makes `fs.transaction` fail, since that would otherwise commit a half, or the rest without it.
 
 Three of fsspec's own habits needed care:
@@ -14,11 +14,21 @@ Three of fsspec's own habits needed care:
 - Its caches upload with an ordinary `put`, however the writing ended: also from a `close` in a handler, and for `open_files` before they have flushed, so that one version had the files empty. Their file now notes how it was closed,
   and `put` goes by that (`_caches.py`). It also keeps the mode `x`, which the caches dropped, so that it overwrote.
 
-**What is left** (`fsspec-dropped-file`). A destructor outside Python, such as that of pyarrow's buffered and compressed streams, leaves no frame and no mark, and makes just the calls of the stream's own `close`.
-To refuse both would be to refuse all of pyarrow's writes. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows it, as an expected failure.
+**That lost whole files, which is worse.** Most libraries do not close what they are given. Given `fs.open(…)`, json, pickle, yaml, numpy, pandas, xarray, pyarrow, rasterio, Pillow, scipy, joblib, gzip, zipfile and tarfile all ended well, and
+had saved nothing. Even a file in a `with` of its own was lost if an `io.TextIOWrapper` around it was dropped. To go back was no answer either: the first fix published the half that a failing `pickle.dump` or `write_dataset` left.
 
-**Tests.** `python/tests/test_dropped.py` and `test_unwinding.py`; `test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on.
+**Now the library watches for the exception** (`_watch.py`). The calls on the file do not show it, but a trace function does. While a file is open outside a `with`, the frames that led to it are traced, and a dropped file is published if no exception
+has reached them. A call that fails drops its arguments before its exception shows, so the decision waits for the next instruction, which can also raise if the file cannot be published. A finalizer's `close` is simply ignored.
+A failed look-up used to leave a cycle that held its callers' frames, and so their files, until the collector ran; it no longer does.
 
-**Cost.** A whole file that is never closed is no longer saved, and only a `RuntimeWarning` says so: `json.dump(x, fs.open(p, "w"))`, `with gzip.open(fs.open(p, "wb"), "wb")`, and a write to `zip://…::varve://…`.
-The documents promised only that a file is published when it is closed. What was there stays, whereas a half replaced it.
+**pyarrow's destructors** close the file from C++, and make just the calls of the stream's own `close`. But the frame beneath them is then not at a `close` or the end of a `with`, so such a close is judged as a drop is.
+A writer who closes a file in a roundabout way, after an exception that it has handled, gets `Invalid`.
+
+**What is left** (`fsspec-dropped-file`), all of it for files that nobody closes. An exception that is swallowed within a call to which the file was handed is not seen, just as a `with` around that call would not see it.
+To count those would lose the files of every library that catches one of its own. And a whole file is discarded, with a warning, where the watch cannot vouch for it: after an exception, from another thread, beside another trace function,
+at exit, and when the collector finds it, which may be after newer writes. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows one of each kind, as expected failures.
+
+**Tests.** `python/tests/test_unclosed.py`, `test_dropped.py` and `test_unwinding.py`; `test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on. They run on Python 3.11. A few cases were run by hand on 3.10, 3.12 and 3.13.
+
+**Cost.** While a file is open outside a `with`, which includes those that pandas and pyarrow open, pure Python in its thread is slower: `json.dump` by 2 times and a bare loop by 6 on Python 3.11, and either by up to 12 on the others.
 `finally: file.close()` after an exception no longer saves what was written. Beyond 16 MiB, each `write` is a system call.

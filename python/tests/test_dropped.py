@@ -1,4 +1,4 @@
-"""Only its writer's `close` publishes a file. One that is dropped may be a half, and nothing shows whether it is."""
+"""A file that is dropped may be a half. It is not published after an exception, nor where one could not be seen."""
 
 import gc
 import gzip

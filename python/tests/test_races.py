@@ -79,3 +79,31 @@ def test_an_exclusive_write_through_a_cache_replaces_nothing(client, ns):
         client.put(f"{ns}/a", b"first")
         file.write(b"second")
     assert client.read(f"{ns}/a") == b"first"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("while_open", [False, True])
+def test_an_append_through_a_cache_undoes_no_other(client, ns, cache, while_open):
+    def append(data, meanwhile=False):
+        with fsspec.open(f"{cache}::varve://{ns}/log", "ab") as file:
+            file.write(data)
+            if meanwhile:
+                client.put(f"{ns}/log", b"12")
+
+    if cache == "filecache":  # It appends only to what is there.
+        client.put(f"{ns}/log", b"")
+    append(b"1")
+    if not while_open:
+        client.put(f"{ns}/log", b"12")
+    with pytest.raises(varve.Conflict):
+        append(b"3", while_open)
+    append(b"3")
+    assert client.read(f"{ns}/log") == b"123"
+
+
+def test_an_append_to_several_files_through_a_cache_replaces_none(client, ns):
+    with fsspec.open_files([f"simplecache::varve://{ns}/log"], "ab") as files:
+        files[0].write(b"1")
+    with pytest.raises(varve.Conflict), fsspec.open_files([f"simplecache::varve://{ns}/log"], "ab") as files:
+        files[0].write(b"2")  # The cache has not fetched what is there.
+    assert client.read(f"{ns}/log") == b"1"

@@ -1,6 +1,7 @@
 """Exceptions that cut a file short, and that nobody tells the library of."""
 
 import gc
+import gzip
 import json
 from contextlib import ExitStack, suppress
 
@@ -34,6 +35,25 @@ def test_a_file_that_goes_with_the_exception_of_its_writer_is_not_published(clie
         pass
     gc.collect()
     assert [file.path for file in client.ls(ns)] == []
+
+
+def test_a_file_that_is_only_dropped_is_still_published(client, ns):
+    fs = fsspec.filesystem("varve")
+
+    def save():
+        file = fs.open(f"{ns}/returned", "wb")
+        file.write(b"1")
+
+    json.dump(1, fs.open(f"{ns}/argument", "w"))
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        json.dump(1, fs.open(f"{ns}/handler", "w"))
+        save()
+    with gzip.open(fs.open(f"{ns}/wrapped", "wb"), "wb") as file:
+        file.write(b"1")
+    del file
+    assert [file.path for file in client.ls(ns)] == ["argument", "handler", "returned", "wrapped"]
 
 
 CACHED = {

@@ -1,24 +1,29 @@
-"""A way in which half a file is still published, since a destructor outside Python closes it. It prints the files."""
+"""Files that are never closed, and that the library misjudges. It prints those that are published."""
 
+import gc
 from contextlib import suppress
 
 import fsspec
-from pyarrow.fs import FSSpecHandler, PyFileSystem
 
 import varve
 
-client = varve.Client()
+client, fs = varve.Client(), fsspec.filesystem("varve")
 client.create_namespace("unheard")
 
 
-def leave_open():
-    stream = PyFileSystem(FSSpecHandler(fsspec.filesystem("varve"))).open_output_stream("unheard/dropped", buffer_size=100)
-    stream.write(b"half")
-    raise ZeroDivisionError
+def write_and_swallow(file):
+    with suppress(ZeroDivisionError):
+        file.write(b"half")
+        raise ZeroDivisionError
 
 
-with suppress(ZeroDivisionError):
-    leave_open()
+write_and_swallow(fs.open("unheard/swallowed", "wb"))
+
+cycle = [fs.open("unheard/collected", "wb")]
+cycle[0].write(b"whole")
+cycle.append(cycle)
+del cycle
+gc.collect()
 
 for published in client.ls("unheard"):
     print(published.path, client.read(f"unheard/{published.path}").decode())

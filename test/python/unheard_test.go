@@ -17,6 +17,8 @@ func TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear(t *test
 	if err != nil {
 		t.Fatalf("%v\n%s", err, &said)
 	}
-	knownbug.Expect(t, "fsspec-dropped-file", strings.Contains(string(published), "dropped half\n"),
-		"a buffered stream of pyarrow's that is never closed is published in part by its destructor")
+	knownbug.Expect(t, "fsspec-dropped-file", strings.Contains(string(published), "swallowed half\n"),
+		"a file that is never closed is published in part if the function that it was handed to swallows its own exception")
+	knownbug.Expect(t, "fsspec-dropped-file", !strings.Contains(string(published), "collected whole\n"),
+		"a whole file that is never closed is discarded, with only a warning, if it is left to the collector")
 }

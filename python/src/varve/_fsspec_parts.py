@@ -10,6 +10,7 @@ import weakref
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from types import FrameType
 from typing import Any
 
 import fsspec.spec
@@ -19,6 +20,7 @@ from fsspec.compression import compr
 from ._publish import commit_options
 from ._sources import SPOOL_BYTES
 from ._unwinding import Circumstances, check_noticeable, warn_unfinished
+from ._watch import Watch, may_be_a_destructor
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
@@ -70,8 +72,8 @@ class FileToWrite(io.BufferedIOBase):
     """It gathers its bytes locally, so a writer may seek and an upload can be repeated, and publishes them when it is closed.
 
     A wrapper closes it in the same way after an exception as without one. So it looks for itself whether one is being
-    handled that was not when it was opened, and then publishes nothing. Nor does a file that is only dropped, or closed by
-    a finalizer: nothing shows whether that is whole.
+    handled that was not when it was opened, and then publishes nothing. A finalizer's `close` does not count. A file that
+    is only dropped is published if its watch has seen that no exception came.
     """
 
     def __init__(self, path: str, mode: str, publish: Callable[[Any], None], deferred: bool) -> None:
@@ -79,6 +81,9 @@ class FileToWrite(io.BufferedIOBase):
         self._publish: Callable[[Any], None] | None = publish
         self._spool = tempfile.SpooledTemporaryFile(SPOOL_BYTES)  # noqa: SIM115
         self._opened, self._fatal = Circumstances(), getattr(sys, "last_value", None)
+        self._watch = Watch()
+        #: The instruction that has last dropped a wrapper. A `close` from there is that wrapper's.
+        self._wrapper_dropped: tuple[int, int] | None = None
         #: Whether it was discarded for want of a `close`.
         self.dropped = False
         #: What its writer holds, if that is a wrapper with a buffer of its own.
@@ -94,6 +99,7 @@ class FileToWrite(io.BufferedIOBase):
     def write(self, data: Any) -> int:
         if self.closed:
             raise Invalid("the file is closed")
+        self._watch.note_write()
         try:
             count = self._spool.write(data)
             self._spool.flush()  # Or a forked child would write its copy of the buffer too.
@@ -111,8 +117,8 @@ class FileToWrite(io.BufferedIOBase):
 
     def __exit__(self, kind: type[BaseException] | None, exception: BaseException | None, _: object) -> None:
         if kind is None and not self.closed and self._opened.dropped():
-            self._give_up()
-        elif kind is None:
+            return
+        if kind is None:
             self._close()
         elif not self.closed:
             self.discard()
@@ -121,13 +127,21 @@ class FileToWrite(io.BufferedIOBase):
             self.discard()
 
     def __del__(self) -> None:
-        self._dealloc_warn(self)
-        self.discard()
+        if self.closed:
+            self.discard()
+        # The collector has cleared its weak references, and may not yet have come to a wrapper that holds its last bytes.
+        elif self not in _open_files or self._pid != os.getpid():
+            self._give_up()
+        else:
+            self._opened.judge_drop(self._watch, sys._getframe(), self._settle)
+
+    def _settle(self, whole: bool) -> None:
+        if not self.closed:
+            (self._close if whole else self._give_up)()
 
     def _dealloc_warn(self, _: object) -> None:
         """Python's own wrappers call this when they are dropped, before they flush and close it."""
-        if not self.closed:
-            self._give_up()
+        self._wrapper_dropped = _place(_caller())
 
     def _give_up(self) -> None:
         self.discard()
@@ -136,16 +150,23 @@ class FileToWrite(io.BufferedIOBase):
             warn_unfinished(self.path)
 
     def close(self) -> None:
-        if not self.closed and self._opened.dropped():
-            self._give_up()
+        caller, dropped_at, self._wrapper_dropped = _caller(), self._wrapper_dropped, None
+        if not self.closed and (dropped_at == _place(caller) or self._opened.dropped()):
+            return  # It is left to its own block, its writer, or its own finalizer.
         if not self.closed and (exception := self._opened.exception()) is not None:
             self.discard()
             check_noticeable(exception, self.path)
             # From a `with` block it goes on as it would have. One who closes the file in a handler must not think it saved.
             raise exception
-        self._close()
+        if not self.closed and self._watch.sees_all() and may_be_a_destructor(caller):
+            self._watch.decide(caller, self._settle)
+            if self.closed:
+                raise Invalid(f"{self.path} was not published, since it may be a destructor that closes it, after an exception")
+        else:
+            self._close()
 
     def _close(self) -> None:
+        self._watch.end()
         super().close()
         if not self._deferred:
             self.commit()
@@ -161,9 +182,21 @@ class FileToWrite(io.BufferedIOBase):
             self.discard()
 
     def discard(self) -> None:
+        self._watch.end()
         self._publish = None
         self._spool.close()
         super().close()
+
+
+def _caller() -> FrameType | None:
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and frame.f_globals is globals():
+        frame = frame.f_back
+    return frame
+
+
+def _place(frame: FrameType | None) -> tuple[int, int]:
+    return (id(frame), frame.f_lasti) if frame else (0, 0)
 
 
 _open_files: "weakref.WeakSet[FileToWrite]" = weakref.WeakSet()

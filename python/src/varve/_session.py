@@ -4,6 +4,7 @@ import base64
 import os
 import time
 from collections.abc import Callable, Mapping
+from copy import copy
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -57,7 +58,7 @@ class Session:
         try:
             return self._repeat(namespace, lambda url: self.transport.call(url, namespace, method, request, same))
         except Failure as failure:
-            raise failure.unapplied() from None
+            raise copy(failure.unapplied()) from None  # Its context holds the original, which would make a cycle.
 
     def change(self, namespace: str, method: str, request: Mapping[str, Any], advice: str) -> Message:
         """Calls a method that is safe to repeat, but has no request ID to settle."""

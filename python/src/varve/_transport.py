@@ -129,7 +129,10 @@ class Exchange:
             failure = Failure.refusal(response.status, json.loads(self.read_all(response, JSON))["error"])
         except (ValueError, KeyError, TypeError):
             failure = self._foreign(response)
-        raise failure from None
+        try:
+            raise failure from None
+        finally:
+            del failure  # A cycle would keep the callers' frames, and so their unclosed files, until the collector runs.
 
     def read_all(self, response: HTTPResponse, content_type: str) -> bytes:
         if response.headers.get_content_type() != content_type:

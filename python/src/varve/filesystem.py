@@ -20,7 +20,7 @@ from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 
-from ._caches import check_whole
+from ._caches import appended_to, check_whole, digest
 from ._downloads import Wanted, download
 from ._fsspec_parts import FileSystemTransaction, FileToRead, FileToWrite, adapt_compressors, describe, folder
 from ._trees import check_folder, entered
@@ -175,9 +175,19 @@ class VarveFileSystem(AbstractFileSystem):
 
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
         os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
+        base = appended_to(lpath)
         if check_whole(lpath, rpath):
             mode = "create"
-        if not os.path.isdir(lpath):
+        if base is not None:
+            at = self._locate(rpath, write=True)
+            condition, old = self._find_old(at)
+            with old or io.BytesIO() as content:
+                if digest(content) != base:
+                    os.remove(lpath)  # So the next attempt begins with what is there.
+                    raise Conflict(f"{at} is not what the cache has appended to; nothing was applied")
+            with self._bulk(callback) as call:
+                call.changes[at.with_path("")].append(_put(at, Path(lpath), options, **condition))
+        elif not os.path.isdir(lpath):
             self.pipe_file(rpath, Path(lpath), mode, callback, **options)
 
     def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
@@ -259,12 +269,8 @@ class VarveFileSystem(AbstractFileSystem):
             return FileToRead(self, path, self._locate(path), **options)
         if mode not in ("wb", "xb", "ab"):
             raise NotImplementedError(f"a file cannot be opened with the mode {mode!r}")
-        at, old = self._locate(path, write=True), None
-        condition: dict[str, Any] = {}
-        if mode != "wb":
-            with self.client.pinned(at) as pinned, suppress(NoSuchFile):
-                condition = {"if_version": ABSENT}
-                condition, old = _unchanged(self.client.stat(pinned)), self.client.open(pinned)
+        at = self._locate(path, write=True)
+        condition, old = ({}, None) if mode == "wb" else self._find_old(at)
         if old is not None and mode == "xb":
             raise _Exists(f"{at} exists")
 
@@ -281,6 +287,12 @@ class VarveFileSystem(AbstractFileSystem):
         return file
 
     # What they share
+
+    def _find_old(self, at: Address) -> tuple[dict[str, Any], Any]:
+        """The condition that a path stays as it is, and its open file if it has one."""
+        with self.client.pinned(at) as pinned, suppress(NoSuchFile):
+            return _unchanged(self.client.stat(pinned)), self.client.open(pinned)
+        return {"if_version": ABSENT}, None
 
     @property
     def _call(self) -> _Call | None:
