@@ -28,4 +28,8 @@ the copy's sums and source version, or a byte for each key. When the log says "r
 That is one more fresh read for each such refusal. **The log, the rows and the wire change again:** `Attempt` is field 205 of `Commit`, `Transaction` and `Key`, and there is a query `FindCall`. Entries without it apply as before.
 
 **What is left** (`s3-repeated-put`, shown by `nameless`). A client that sends no ID cannot be helped: its retry is byte for byte a new request, and to refuse every such write would refuse the client. So is a proxy's copy of a first attempt with a body from the SDKs above.
+Behind a proxy that dropped a reply, rclone 1.60 and `curl --retry` each sent a second PUT with no ID and no attempt's number, and made two versions.
+Take "A writes x, B writes y, A's x comes again". It is A's retry or A's next write, and only A knows whether it had its reply: the gateway cannot, since a proxy may have taken the reply and lost it. To apply it is wrong in the one case, and to acknowledge it without applying loses data in the other.
+The third answer, 500, is true of both, but such a client answers it with the same request. So it would have to be given for as long as a retry may come, which has no bound, and a key could never be given contents that it once had, nor be deleted twice. That breaks the promise that a sound write is taken.
+A client that cares can send `If-Match`, whose repeat is refused and undoes nothing.
 One that uses an ID again for the very same request, within two hours, is taken to be retrying.

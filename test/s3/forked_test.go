@@ -15,19 +15,28 @@ func TestTheWritesOfForkedProcessesAreNotTakenForRetries(t *testing.T) {
 		return func(u user, _ *harness.Cluster) {
 			path, id := "/"+agent+"/status", "B1F25393-0000-4000-9148-770C00000000"
 			userAgent := "aws-sdk-" + agent + "/1.11.920 ua/2.1 api/S3 os/Linux"
+			// A sibling's request without a body is in the same second the very same as libcurl's resending. Only then may it be
+			// told "perhaps", and it is sent again in the next.
+			dates := map[string]string{}
+			bodiless := func(line string, headers []string) answer {
+				request := u.signed(line, nil, headers...)
+				a, date, earlier := send(request), request.Header.Get("X-Amz-Date"), dates[line]
+				if dates[line] = date; date != earlier {
+					return a
+				} else if a.code() != "InternalError" {
+					u.t.Errorf("%s got %v in the second of its like", line, a)
+				}
+				awaitNextSecond()
+				return u.do(line, nil, headers...)
+			}
 			for child := range 2 {
 				u.ok("PUT "+path, []byte("running"), asAttempt(id, 1, "User-Agent", userAgent)...)
 				if got := u.do("GET "+path, nil); string(got.body) != "running" {
 					u.t.Errorf("the PUT of child %d left %v", child, got)
 				}
 				u.ok("PUT "+path, []byte("done"))
-				// In the same second it could be libcurl's resending of the other child's, and is told "perhaps".
-				if a := u.do("DELETE "+path, nil, asAttempt(id, 1, "User-Agent", userAgent)...); a.status != http.StatusNoContent {
-					if child == 0 || a.code() != "InternalError" {
-						u.t.Errorf("the DELETE of child %d got %v", child, a)
-					}
-					awaitNextSecond()
-					u.ok("DELETE "+path, nil, asAttempt(id, 1, "User-Agent", userAgent)...)
+				if a := bodiless("DELETE "+path, asAttempt(id, 1, "User-Agent", userAgent)); a.status != http.StatusNoContent {
+					u.t.Errorf("the DELETE of child %d got %v", child, a)
 				}
 				if got := u.do("GET "+path, nil); got.status != http.StatusNotFound {
 					u.t.Errorf("the DELETE of child %d left %v", child, got)
@@ -35,6 +44,11 @@ func TestTheWritesOfForkedProcessesAreNotTakenForRetries(t *testing.T) {
 			}
 			lock := func(attempt int) []string {
 				return asAttempt(id, attempt, "User-Agent", userAgent, "If-None-Match", "*")
+			}
+			for _, want := range []int{http.StatusOK, http.StatusPreconditionFailed} {
+				if a := bodiless("PUT "+path+"-empty-lock", lock(1)); a.status != want {
+					u.t.Errorf("an empty lock got %v, want %d", a, want)
+				}
 			}
 			u.ok("PUT "+path+"-lock", []byte("held"), lock(1)...)
 			u.want("PreconditionFailed", "PUT "+path+"-lock", []byte("held"), lock(1)...)
