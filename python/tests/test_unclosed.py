@@ -1,5 +1,6 @@
 """Most libraries do not close the file that they are given. It must be published all the same, unless they have failed."""
 
+import gc
 import gzip
 import io
 import json
@@ -148,16 +149,25 @@ def test_an_exception_that_was_handled_does_not_keep_a_file_from_being_closed(cl
     assert [file.path for file in client.ls(ns)] == list("abcde")
 
 
-def test_the_writer_hears_if_a_dropped_file_cannot_be_published(client, fs, ns):
-    with pytest.raises(FileExistsError):
-        fs.open(f"{ns}/a", "xb").write(client.put(f"{ns}/a", b"first") and b"second")
-    assert client.read(f"{ns}/a") == b"first"
+def test_the_writer_hears_if_a_dropped_file_cannot_be_published(fs, ns):
+    with pytest.raises(varve.NotFound):
+        fs.open(f"{ns}-not/a", "wb").write(b"1")
+
+
+def test_a_look_up_that_finds_nothing_does_not_keep_its_caller_s_file_open(client, fs, ns):
+    def save():
+        file = fs.open(f"{ns}/a", "wb")
+        file.write(b"1" if fs.exists(f"{ns}/b") else b"0")
+
+    save()
+    assert client.read(f"{ns}/a") == b"0"
 
 
 def test_a_thread_is_traced_only_while_a_file_is_open_outside_a_block(client, fs, ns):
     def traced():
         return sys.gettrace() is not None
 
+    gc.collect()  # Other tests have left files open.
     with fs.open(f"{ns}/a", "w"), fsspec.open(f"varve://{ns}/b", "wb"), fsspec.open(f"simplecache::varve://{ns}/c", "wb"):
         assert not traced()
     file = fs.open(f"{ns}/a", "w")

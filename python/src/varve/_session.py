@@ -106,10 +106,12 @@ class Session:
             except Failure as failure:
                 attempts.record(failure)
                 if not failure.passing or failure.settled or failure.stale_request:
+                    del attempts  # Here and below: an earlier refusal in it would make a cycle that holds the callers' frames.
                     raise
                 attempts.wait(failure)
             else:
                 attempts.record(None)
+                del attempts
                 return result
 
     def clock(self, namespace: str, max_age: float = float("inf")) -> Clock:
