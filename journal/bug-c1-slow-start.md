@@ -25,3 +25,12 @@ another replica had restarted. That one still lagged, won the election, and kept
 6. One long batch counted against a follower for 10 s after it had caught up. It now counts for as long again as it took. `TestALongApplyCountsAgainstAFollowerForOnlyAsLongAgain`.
 
 If only the replica that lags can win, the election comes up to 6 s later, which it spends in applying.
+
+**Followers fell behind without bound.** On a crowded machine the test missed `carries-on` twice in one run: a leader was killed, and for 45 and 37 s its successor said that the group was far behind its log.
+Both times the two followers had been restarted under the load, and had not caught up since, while the leader had been answering at its usual rate.
+
+7. A command commits once followers have logged it, so nothing slowed the writers to the pace at which those apply. Followers now report their lag with each heartbeat. While a majority's is over 5 s, the leader holds each command back
+   for a tenth of the excess, and at most 0.5 s. It refuses none, and a follower that does not answer does not count. `TestFollowersThatApplySlowlyAreNotLeftEverFurtherBehind`, `TestALeaderHoldsBackOnlyFor…`.
+
+That slows writers who wait for their answers, and the pieces of large commits. It does not slow a load that comes at a fixed rate, and a leader that dies seconds after both followers' restart still leaves them their backlog.
+The cost is that wait, and one field in a heartbeat's response. The run itself was not reproduced: the test passed before the change too.

@@ -108,6 +108,7 @@ func (m *Message) CloneVT() *Message {
 	r.Idle = m.Idle
 	r.Nudge = m.Nudge
 	r.TroubleTicks = m.TroubleTicks
+	r.LagTicks = m.LagTicks
 	r.Probe = m.Probe.CloneVT()
 	r.Answer = m.Answer.CloneVT()
 	if rhs := m.Context; rhs != nil {
@@ -677,6 +678,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagTicks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagTicks))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.Starts) > 0 {
 		for iNdEx := len(m.Starts) - 1; iNdEx >= 0; iNdEx-- {
@@ -1823,6 +1831,9 @@ func (m *Message) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LagTicks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagTicks))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2929,6 +2940,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 275:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagTicks", wireType)
+			}
+			m.LagTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagTicks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -36,14 +37,16 @@ type health struct {
 	applies      wait
 	lag          lag
 	nextHandOver uint64 // a tick of the loop
+	// holdBack is how long a leader's commands wait for its followers' sake.
+	holdBack time.Duration
 
 	storedTerm, storedVote uint64       // the last that were given to the log
 	unsyncedBallots        atomic.Int32 // appends under way that change them
 	leaderlessTerms        int          // begun since a leader was last known
 }
 
-// report is what a follower last said of its disk.
-type report struct{ troubleTicks, until uint64 }
+// report is what a follower last said of its disk, and of its lag.
+type report struct{ troubleTicks, lagTicks, until uint64 }
 
 // wait measures, in ticks of the loop, how long work has been outstanding with none of it ending.
 type wait struct {

@@ -200,6 +200,7 @@ func (r *replica) lulling() bool { return r.leads() && r.quietTicks >= lullTicks
 
 func (r *replica) tickLeader() {
 	r.handOverIfSick()
+	r.holdBack = holdBackFor(r.successorsLag())
 	s := r.survey()
 	r.wanted.Store(s.wanted)
 	r.tickCommit = r.commit

@@ -1,10 +1,23 @@
 package consensus
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // maxUnflushedWork bounds how long a start after a crash takes to apply the log again. Bytes are no
 // measure of that: a short entry may walk thousands of rows, and write none.
 const maxUnflushedWork = 2 * time.Second
+
+// A command commits once followers have logged it, so only its leader's applier paces the writers. Followers that apply more slowly
+// would fall behind for as long as the load lasted, and when the leader was lost the group would answer nothing until one had caught up.
+// So the leader then holds each command back, the longer the further they lag. It refuses none. Only time depends on this.
+const (
+	toleratedLag    = 2 * answerWait
+	lagPerHoldBack  = 10
+	longestHoldBack = longestHold / 2
+)
 
 // lag knows how long ago the oldest entry that has yet to be applied was committed. A replica can answer
 // nothing fresh until it has applied that. Only time depends on this.
@@ -51,6 +64,34 @@ func (r *replica) lagTicks() uint64 {
 // them again, and the backlog would grow for as long as the load lasted.
 func (r *replica) lagsTooFar() bool {
 	return time.Duration(r.lagTicks())*r.host.config.Tick > answerWait
+}
+
+// successorsLag is the lag within which a majority is, or all voters that report if those are fewer. Any majority then has one of them.
+func (r *replica) successorsLag() time.Duration {
+	lags := append(make([]uint64, 0, 8), 0) // The leader's own is lagsTooFar's affair.
+	for _, id := range r.seen.Voters {
+		if f := r.followers[ReplicaID(id)]; f != nil && r.host.loop.ticks <= f.report.until {
+			lags = append(lags, min(f.report.lagTicks, math.MaxInt32))
+		}
+	}
+	slices.Sort(lags)
+	return time.Duration(lags[min(len(r.seen.Voters)/2, len(lags)-1)]) * r.host.config.Tick
+}
+
+func holdBackFor(lag time.Duration) time.Duration {
+	return min(max(lag-toleratedLag, 0)/lagPerHoldBack, longestHoldBack)
+}
+
+// countNotHeldBack returns how many of the proposals that wait have done so for long enough.
+func (r *replica) countNotHeldBack() int {
+	if r.holdBack == 0 {
+		return len(r.waiting)
+	}
+	young := time.Now().Add(answerWait - r.holdBack)
+	if n := slices.IndexFunc(r.waiting, func(p *proposal) bool { return p.pacedBytes() > 0 && p.deadline.After(young) }); n >= 0 {
+		return n
+	}
+	return len(r.waiting)
 }
 
 // flushIfWorked is the reclaimer's. It counts from before the flush, which holds all that was applied by then.

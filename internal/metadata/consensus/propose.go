@@ -127,7 +127,7 @@ func (r *replica) propose() {
 	}
 	r.refuseExcess()
 	r.refuseBeyondPace()
-	due := r.waiting[:r.countDue()]
+	due := r.waiting[:min(r.countDue(), r.countNotHeldBack())]
 	if len(due) == 0 {
 		return
 	}
