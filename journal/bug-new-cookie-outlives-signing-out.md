@@ -11,3 +11,6 @@ Signing in waits for that second to pass, so a key cannot keep its record changi
 
 **Cost.** Signing out ends all the sessions of that key, also those of others who share it. Signing in asks the root, and waits 2 s if that is down. Like a session's end, this goes by the gateways' clocks:
 another browser's session survives if it began more recently than its gateway's clock is ahead. A key's record has one new field, which older entries lack and the root only stores. A gateway of ac70e00 ignores it.
+
+**A fault of that fix.** A session's end followed from its beginning, which came after the last signing out. So one signing out by a clock that was a year ahead made the key's later sessions last a year.
+The cookie now holds the two apart, and those from before must sign in again. `TestSigningOutByAClockThatIsAheadLengthensNoLaterSession`.

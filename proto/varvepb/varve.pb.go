@@ -1005,8 +1005,9 @@ func (x *UpdateKeyRequest) GetSeenEpoch() uint64 {
 
 type RevokeKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// If set, it is this key that is revoked, and it is no error that it already has been.
+	// A name alone is a conflict, which tells the access key: a late copy of the request must not revoke the name's next owner.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// It is this key that is revoked, and it is no error that it already has been.
 	AccessKey     string `protobuf:"bytes,2,opt,name=access_key,json=accessKey,proto3" json:"access_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -87,7 +87,7 @@ def config_of(client, caller, ns):
     key = ask(varve.Client(config), "CreateKey", name=ns, grants=[grant])
     config = replace(config, access_key=key["access_key"], secret_key=key["secret_key"])
     if caller == "revoked":
-        ask(client, "RevokeKey", name=ns)
+        ask(client, "RevokeKey", access_key=key["access_key"])
     eventually(lambda: allowed(varve.Client(config).namespaces) == (caller != "revoked"))
     return config
 

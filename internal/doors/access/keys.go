@@ -62,12 +62,14 @@ func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*va
 
 // RevokeKey ends a key for good. Its name may be given to another.
 func (g *Guard) RevokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest) (*varvepb.Key, error) {
-	accessKey := r.AccessKey
 	return g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
-		accessKey = cmp.Or(accessKey, m.KeyNamed(r.Name).GetAccessKey())
-		key, err := find(keyIn(m, accessKey), cmp.Or(r.Name, r.AccessKey))
+		key, err := find(keyIn(m, cmp.Or(r.AccessKey, m.KeyNamed(r.Name).GetAccessKey())), cmp.Or(r.Name, r.AccessKey))
 		if err != nil {
 			return nil, err
+		}
+		if r.AccessKey == "" {
+			// It may be a late copy of a request that has revoked the name's last owner.
+			return nil, errs.New(errs.Conflict, "the name %q may have had another owner, so nothing was applied; ask again with the access_key %s", r.Name, g.describe(key).AccessKey)
 		}
 		return &clusterpb.Key{AccessKey: key.AccessKey, Name: key.Name, Revoked: true, Epoch: key.Epoch}, nil
 	})

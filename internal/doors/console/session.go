@@ -19,9 +19,9 @@ const (
 	sessionLife = 12 * time.Hour
 )
 
-// session is a key's name and an end, signed with the key's secret. So any gateway can check it, none keeps it, and it opens no other door.
-func (d *door) session(accessKey string, untilUnix int64) string {
-	claim := fmt.Sprintf("%d.%s", untilUnix, accessKey)
+// session is an end, a key's name and a beginning, signed with the key's secret. So any gateway can check it, none keeps it, and it opens no other door.
+func (d *door) session(accessKey string, beganUnix, untilUnix int64) string {
+	claim := fmt.Sprintf("%d.%s.%d", untilUnix, accessKey, beganUnix)
 	mac := hmac.New(sha256.New, []byte(d.guard.Secret(accessKey)))
 	mac.Write([]byte("console session " + claim))
 	return fmt.Sprintf("%s.%x", claim, mac.Sum(nil))
@@ -32,17 +32,18 @@ func (d *door) provedKey(session string, now time.Time) string {
 	until, rest, _ := strings.Cut(session, ".")
 	accessKey, _, _ := strings.Cut(rest, ".")
 	untilUnix, err := strconv.ParseInt(until, 10, 64)
-	if err != nil || now.Unix() >= untilUnix || !hmac.Equal([]byte(session), []byte(d.session(accessKey, untilUnix))) {
+	if err != nil || now.Unix() >= untilUnix || !hmac.Equal([]byte(session), []byte(d.session(accessKey, began(session), untilUnix))) {
 		return ""
 	}
 	return accessKey
 }
 
-// began returns the second in which a sound session did.
-func began(session string) int64 {
-	until, _, _ := strings.Cut(session, ".")
-	untilUnix, _ := strconv.ParseInt(until, 10, 64) // It is sound.
-	return untilUnix - int64(sessionLife.Seconds())
+// began returns the second in which a session counts as begun. That only orders it with signing out, whose clock may have been far ahead.
+func began(session string) (unix int64) {
+	if parts := strings.Split(session, "."); len(parts) > 2 {
+		unix, _ = strconv.ParseInt(parts[2], 10, 64) // If that fails, so does the signature.
+	}
+	return unix
 }
 
 // identify takes the holder of a revoked key, or of a session that was ended, for a stranger, who may sign in again.
@@ -77,7 +78,7 @@ func (v *visit) signIn() error {
 	// It must begin after the key's last signing out. To wait for that keeps a key from changing its record more than once a second.
 	beginUnix := max(time.Now().Unix(), v.guard.SignedOut(accessKey)+1)
 	time.Sleep(min(time.Until(time.Unix(beginUnix, 0)), time.Second))
-	v.setSession(v.session(accessKey, beginUnix+int64(sessionLife.Seconds())), sessionLife)
+	v.setSession(v.session(accessKey, beginUnix, time.Now().Add(sessionLife).Unix()), sessionLife)
 	return v.redirect(v.Next())
 }
 

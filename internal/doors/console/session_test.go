@@ -10,7 +10,7 @@ import (
 
 func TestASessionEndsAndCannotBeAltered(t *testing.T) {
 	d := &door{guard: access.New(nil, nil, nil)}
-	session := d.session("VKONE", 1000)
+	session := d.session("VKONE", 7, 1000)
 	if key := d.provedKey(session, time.Unix(999, 0)); key != "VKONE" {
 		t.Errorf("a sound session proves %q", key)
 	}
