@@ -105,7 +105,7 @@ class Node:
             how = "hung"
             self.send(signal.SIGQUIT)  # which logs its stacks
         self.child.wait()
-        self.ends.append({"node": self.name, "how": how, "t0": now(), "log": "" if how == "asked" else self.log.read_text()[-400:]})
+        self.ends.append({"node": self.name, "how": how, "status": self.child.returncode, "t0": now(), "log": "" if how == "asked" else self.log.read_text()[-400:]})
         self.fd = os.close(self.fd)
 
     def start(self, *flags):
