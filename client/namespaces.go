@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -155,12 +157,22 @@ func (c *Client) UpdateNamespace(ctx context.Context, name string, settings Sett
 func (c *Client) DeleteNamespace(ctx context.Context, name string) error {
 	// By its ID, so that a late retry cannot delete a successor of the same name.
 	id, err := c.namespaceID(ctx, name)
+	if Code(err) == NotFound {
+		// An earlier deletion may not have reached every replica, which only a deletion looks at. No namespace has this ID.
+		if again := c.deleteNamespace(ctx, name, math.MaxUint32); Code(again) != Denied {
+			return cmp.Or(again, err)
+		}
+	}
 	if err != nil {
 		return err
 	}
+	return c.deleteNamespace(ctx, name, id)
+}
+
+func (c *Client) deleteNamespace(ctx context.Context, name string, id uint64) error {
 	defer c.clocks.forget(name)
 	return c.change(ctx, "DeleteNamespace", &varvepb.DeleteNamespaceRequest{Name: name, Id: id}, &varvepb.DeleteNamespaceResponse{},
-		"see whether the namespace is still listed, and delete it again if so")
+		"delete it again, unless its name has a new owner: once it is gone everywhere, it is not found")
 }
 
 func (c *Client) namespaceID(ctx context.Context, name string) (uint64, error) {

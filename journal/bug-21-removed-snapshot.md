@@ -25,19 +25,25 @@ A replica that is told says "not found" from then on, though it lacks the entry,
 no longer makes a majority with a laggard. A repeat that finds the snapshot removed waits in the same way. So does the deletion of a namespace that has had a snapshot, since only such a one is served without the root's word.
 The Go and Python clients end a removal's doubt by sending it again. The promises allow this: the removal is applied, `unknown` is never false, and no commit or read waits.
 
+**Four gaps in that, closed.**
+- `Settle` called a removal applied while a replica had not heard. A removal's entry now asks for the snapshot's name to be recorded with its outcome (`say_removed`), and `Settle` then waits as the removal did. Older entries lack the field, and apply as before.
+- A second `ns rm` found no such name, and said so at once. It now waits for the replicas of the deleted one, unless its tombstone has been archived.
+- Replicas that were opened again after their disk had hung forgot what they had been told, and needed no recovery. The process now keeps it.
+- After a restart a replica served as soon as it had recovered, before it had caught up. It now gives no word of its own until it has the log that its recovery named, and has applied any removal there that bears on the read (`consensus.MayLack`).
+  So an outage that begins in that moment refuses the read. This one was found by reading, and is tested only in `consensus`.
+
 **What is left**, each only at a gateway that is cut off with that replica. What is served is always what the snapshot held, since its name is never given again.
 - A replica that has been replaced (after a minute) or written off (after ten) is not waited for. It cannot be told from a dead one, and to wait for those would be to need an operator after every loss, against P39.
 - The paused original of a copied node is not told, since its copy answers.
-- A replica keeps what it was told in memory. After a restart it serves nothing until it has recovered, but it may be cut off again between that and catching up.
-- `Settle` says that the removal was applied, and clients up to ac70e00 take that for success. To say more, the log would have to record each request's kind, which is a new format.
-- A reader who gives the ID of a deleted namespace that never had a snapshot is served. To wait there would make every `ns rm` and `DeleteBucket` pay.
-- A second `ns rm` finds no such name, and says so without waiting.
+- A reader who gives the ID of a deleted namespace that never had a snapshot is served. To wait there too would close this, and has not been tried: with one replica dead, every `ns rm` and `DeleteBucket` would end in `unknown`
+  until that was written off, since a deleted namespace's replicas are not replaced.
 
 **The tests.** `TestAMajorityVouchesFor…`, `TestAReplicaThatIsBehindVouches…`, `TestARemovedSnapshotIsGone…` (three), `TestALaneOfCalls…`, `TestASnapshotReadsAtAReplicaThatReachesNobody`, `TestTheDeletionOfANamespaceThatHadASnapshotWaits…`,
-`TestALaggardThatWasToldOfARemoval…`. Expected failures: `TestARemovalDoesNotWaitForAReplicaThatHasBeenReplaced`, `TestSettleTellsOnlyThatARemovalWasApplied`, `TestADeletedNamespacesVersionIsNotServed…`.
+`TestALaggardThatWasToldOfARemoval…`, `TestSettleWaitsForTheReplicas…`, `TestARemovedSnapshotStaysGone…`, `TestAReplicaThatHasRecoveredOwns…`.
+Expected failures: `TestARemovalDoesNotWaitForAReplicaThatHasBeenReplaced`, `TestARemovalDoesNotWaitForTheOriginalOfACopiedNode`, `TestADeletedNamespacesVersionIsNotServed…`.
 
 **The cost.** These reads now go to the leader, take a ReadIndex round, and wake an idle group; followers no longer share them. They wait for an election, and 4 to 12 s for a leader that is too slow or out of this gateway's reach. They are refused if a majority then does not vouch.
 In an outage a gateway's first read waits 4 to 6 s, and each costs about 30 small messages. In that state a query gets 4 s, not 10. Nodes have one new kind of call, and queries and answers new fields.
 
 **While one replica is dead, removals end in `unknown`**, after the client's whole time for retries: until it is back, replaced or written off. A removal takes one more fresh read, and a call to each replica.
-That call is new. A node of ac70e00 counts as told once it has applied the removal. Nothing stored has changed.
+That call is new. A node of ac70e00 counts as told once it has applied the removal. A removal's entry and its recorded outcome have one new field each.

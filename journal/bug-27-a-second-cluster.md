@@ -9,7 +9,7 @@ acknowledged files, and was given versions twice. Keys and TLS did not help, sin
 The Go and Python clients take the ID from the config's `cluster_id`, which `varve dev`, `key create --write-config` and `varve config --cluster-id` write, or else from the first reply.
 
 **What cannot be had.** A blank node that its cluster cannot reach cannot tell that there is one. A request with neither an ID nor a key, as an anonymous S3 client's, holds nothing by which to tell which of two clusters is meant.
-So no node can refuse it. Over TLS the client could refuse the node, if each cluster had its own authority and not each token. That was not tried: it would void every `ca.pem` that is in use, and do nothing for plain HTTP or an operator's certificate.
+So no node can refuse it, and over plain HTTP the client cannot refuse the node.
 
 **Tests.** `TestInitWaitsToBeCalledEvenIfAllItsAddressesAreBlank`, `TestAClientKeepsToItsClusterWhenAnAddressBecomesAnothers`, `python/tests/test_clusters.py`.
 
@@ -21,3 +21,9 @@ A config from before that has the common name, `VARVEFIRSTADMINKEY00`, and was s
 No command gives out the new secret. Tests and the lab derive it from the token, and for them it still opens every cluster of that token.
 The cost: without `--cluster-id`, `varve config` must reach a node, and refuses endpoints of two clusters.
 Tests: `TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn`, `TestTheFirstKeyThatIsWrittenForOneClusterIsDeniedByAnotherWithTheSameToken`.
+
+**A client without a key, over TLS.** It can refuse the node. The token's certificate allows no intermediate, so an authority for each cluster would have voided every `ca.pem`. Instead a member's certificate has one more name, made of its cluster's ID,
+and its `DIR/ca.pem` is the same authority with constraints that exclude every other such name (`trust/cluster.go`). Go, curl and Python all refuse the other cluster with it, and Varve's client goes on to its next address.
+A blank node's certificate names no cluster, so it keeps no connection open and no session to resume, and one that was made before it joined gets `unavailable`.
+Older files work as before, and so still accept both clusters. So do those of `varve config` and `varve dev`, which come with a key, an operator's own certificate, and any client that ignores an authority's constraints.
+The cost: the file has 3.8 KB, not 0.6. Tests: `TestAClientWithItsClustersCertificateAccepts…`, `TestAConnectionToABlankNodeIsNotServed…`.

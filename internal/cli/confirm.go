@@ -47,6 +47,8 @@ func (a *app) confirmRemoval(ctx context.Context, c *client.Client, name string)
 		return nil
 	}
 	switch ns, err := c.GetNamespace(ctx, name); {
+	case errs.Is(err, errs.NotFound):
+		return nil // An earlier deletion may have to be finished.
 	case err != nil:
 		return err
 	case ns.Snapshots > 0 || ns.Transactions > 0:

@@ -125,7 +125,7 @@ func (g *Gateway) DeleteSnapshot(ctx context.Context, r *varvepb.DeleteSnapshotR
 	if err := names.CheckSnapshot(r.Namespace, r.Name); err != nil {
 		return nil, err
 	}
-	del := &pb.Command_DeleteSnapshot{DeleteSnapshot: &pb.DeleteSnapshot{Name: r.Name}}
+	del := &pb.Command_DeleteSnapshot{DeleteSnapshot: &pb.DeleteSnapshot{Name: r.Name, SayRemoved: true}}
 	ns, err := g.lookup(ctx, r.Namespace)
 	if err != nil {
 		return nil, err

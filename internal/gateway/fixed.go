@@ -93,10 +93,20 @@ func (g *Gateway) withdrawNamespace(ctx context.Context, ns *clusterpb.Namespace
 	return g.errUnheard("namespace", ns.Name, g.meta.Withdraw(ctx, ns, "", nil))
 }
 
+// withdrawRetired is withdrawNamespace for the one that had a name last, if it was such a one.
+func (g *Gateway) withdrawRetired(ctx context.Context, name string) error {
+	for _, ns := range g.maps.Map().Namespaces() {
+		if ns.Name == name && ns.Tombstone.GetNameRetired() {
+			return g.withdrawNamespace(ctx, ns, ns.Tombstone)
+		}
+	}
+	return nil
+}
+
 func (g *Gateway) errUnheard(kind, name string, replicas []uint64) error {
 	if len(replicas) == 0 {
 		return nil
 	}
-	return errs.New(errs.Unknown, "%s %q is removed, but %s cannot be told, and may go on serving it if it is only cut off", kind, name,
+	return errs.New(errs.Unknown, "%s %q is removed, but %s cannot be told, and may go on serving it if it is only cut off; `varve status` says which nodes are down", kind, name,
 		strings.Join(g.replicaNames(replicas), " and "))
 }

@@ -125,6 +125,9 @@ func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	switch deleted := g.maps.Map().NamespaceByID(r.Id); {
 	case r.Id != 0 && deleted.GetTombstone() != nil:
 		return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, deleted, deleted.Tombstone)
+	case errs.Is(err, errs.NotFound):
+		// Whoever repeats a deletion takes "not found" for its success, so that too waits for the replicas.
+		return nil, cmp.Or(g.withdrawRetired(ctx, r.Name), err)
 	case err != nil:
 		return nil, err
 	case r.Id != 0 && r.Id != ns.Id:

@@ -138,9 +138,16 @@ func (g *Gateway) decideIn(ctx context.Context, ns *clusterpb.Namespace, command
 		}
 	}
 	work := g.commits.Begin(flow)
-	outcome, err := r.decide(ctx, command)
+	result, err := r.propose(ctx, command)
+	outcome, err := r.conclude(ctx, result, err)
 	work.End(served(err))
-	return outcome, g.records.write(ctx, w, outcome, err)
+	err = g.records.write(ctx, w, outcome, err)
+	if name := result.GetRemovedSnapshot(); w.settle && name != "" {
+		if err := g.withdrawSnapshot(ctx, ns, name, true); err != nil {
+			return nil, err
+		}
+	}
+	return outcome, err
 }
 
 // Settle returns what the log recorded for a request, after recording it as cancelled if there was nothing.

@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -36,6 +38,10 @@ type site struct {
 	id string
 	// replaceAfter, unless it is 0, is that of the nodes that found starts.
 	replaceAfter time.Duration
+	// adjustFounded, unless it is nil, changes their configs.
+	adjustFounded func(*node.Config)
+	// overhear, unless it is nil, is given each line that a node logs.
+	overhear io.Writer
 
 	mu    sync.Mutex
 	ports map[string]string
@@ -82,7 +88,7 @@ func (s *site) start(config node.Config) *process {
 	s.ports[config.Advertise] = listener.Addr().String()
 	s.mu.Unlock()
 	config.Listener, config.Dial = listener, s.dialler(config.Advertise)
-	config.Log = slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("at", config.Advertise)
+	config.Log = slog.New(slog.NewTextHandler(io.MultiWriter(s.t.Output(), cmp.Or(s.overhear, io.Discard)), nil)).With("at", config.Advertise)
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{Config: config, ended: make(chan struct{})}
 	go func() {
@@ -187,6 +193,9 @@ func (s *site) found(zones string) []*process {
 		config.SmallCluster, config.ReplaceAfter = len(zones), s.replaceAfter
 		if len(zones) == 3 {
 			config.SmallCluster = 4 // three copies, with no store to spare
+		}
+		if s.adjustFounded != nil {
+			s.adjustFounded(&config)
 		}
 		nodes = append(nodes, s.start(config))
 		s.await("the node listens", func() bool { return s.greet(nodes[i], "") != nil })

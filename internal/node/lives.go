@@ -52,8 +52,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	port := sharePort(config.Listener)
 	defer port.close()
 	var rolledBack *membership.RolledBack
+	withdrawals := new(meta.Withdrawals)
 	for renewals, resumed, served := 0, false, false; ; renewals++ {
-		n := &node{Config: config, syncs: &rollback.Syncs{FS: config.FS}, rolledBack: rolledBack, resumed: resumed}
+		n := &node{Config: config, syncs: &rollback.Syncs{FS: config.FS}, rolledBack: rolledBack, resumed: resumed, withdrawals: withdrawals}
 		n.storeFS, n.metaFS = watchFS(n.syncs), watchFS(n.syncs)
 		n.Listener = port.turn(ctx)
 		err := n.run(ctx)

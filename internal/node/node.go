@@ -64,6 +64,8 @@ type node struct {
 	newborn    bool
 	// resumable says that this life's replicas were stopped by a hang and forgot nothing, and resumed that the last one's were.
 	resumable, resumed bool
+	// withdrawals are shared by all lives.
+	withdrawals *meta.Withdrawals
 	// served says that the life has got as far as serving, and stopping that it ends because it was asked to.
 	served, stopping bool
 	// closers run last to first.
@@ -162,6 +164,9 @@ func (n *node) live(ctx context.Context, front *front) error {
 		return err
 	}
 	identity := front.newcomer.Identity()
+	if err := n.secureAsMember(identity.ClusterId); err != nil {
+		return err
+	}
 	if identity.Former != nil {
 		if err := n.setAside(identity); err != nil {
 			return err
@@ -272,7 +277,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		server, err := meta.Open(meta.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
-			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes,
+			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals,
 			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
 			Usage: func() (vfs.DiskUsage, error) { return n.FS.GetDiskUsage(n.FS.PathJoin(n.Dir, metaFolder)) },
 		})

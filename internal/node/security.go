@@ -57,10 +57,29 @@ func (c *Config) secure() (err error) {
 	identity := c.authority.Identity(c.hosts()...)
 	c.port, c.Dial = identity.Port(operator), identity.Dial(c.Dial)
 	c.Listener = c.secured(c.Listener)
-	if err := writeIfChanged(c.FS, path, c.authority.PEM()); err != nil {
-		c.Log.Warn("cannot write the authority's certificate", "error", err)
+	if _, err := c.FS.Stat(path); err != nil {
+		c.writeAuthority(c.authority.PEM())
 	}
 	return nil
+}
+
+// secureAsMember lets a client that has the directory's certificate tell this cluster from another with the same token.
+func (c *Config) secureAsMember(clusterID string) error {
+	if c.port == nil {
+		return nil
+	}
+	c.port.Join(clusterID)
+	certificate, err := c.authority.ClusterPEM(clusterID)
+	if err == nil {
+		c.writeAuthority(certificate)
+	}
+	return err
+}
+
+func (c *Config) writeAuthority(certificate []byte) {
+	if err := writeIfChanged(c.FS, c.FS.PathJoin(c.Dir, authorityFile), certificate); err != nil {
+		c.Log.Warn("cannot write the authority's certificate", "error", err)
+	}
 }
 
 // secured gives a listener the node's TLS, if it has any.
@@ -113,11 +132,18 @@ func (s Security) screen(next http.Handler) http.Handler {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch conn, path := trust.ConnOf(r.Context()), r.URL.Path; {
+		conn, path := trust.ConnOf(r.Context()), r.URL.Path
+		unplaced, joined := conn.Unplaced()
+		if unplaced {
+			w.Header().Set("Connection", "close")
+		}
+		switch {
 		case !conn.Peer() && (strings.HasPrefix(path, "/peer/") || path == "/v1/Init") && !forS3(r):
 			api.WriteError(w, r, errs.New(errs.Denied, "this is only for those who hold the cluster's token; no access key opens it"))
 		case !conn.Encrypted() && !s.PlainHTTP && (!openToAll(path) || forS3(r)) && !fromLoopback(r):
 			refuse(w, r, errs.New(errs.Denied, "use https: this node takes plain HTTP only from its own machine, unless it is started with --plain-http"))
+		case unplaced && joined:
+			refuse(w, r, errs.New(errs.Unavailable, "this node was starting when the connection was made; connect again"))
 		default:
 			next.ServeHTTP(w, r)
 		}

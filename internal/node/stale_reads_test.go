@@ -26,8 +26,13 @@ func newLaggard(t *testing.T, snapshot string) laggard {
 }
 
 func newLaggardReplacedAfter(t *testing.T, snapshot string, replaceAfter time.Duration) laggard {
-	s, ctx := newSite(t), t.Context()
+	s := newSite(t)
 	s.replaceAfter = replaceAfter
+	return s.foundWithLaggard(snapshot)
+}
+
+func (s *site) foundWithLaggard(snapshot string) laggard {
+	t, ctx := s.t, s.t.Context()
 	nodes := s.found("abcde")
 	l := laggard{site: s, far: s.client(nodes[0])}
 	_, err := l.far.CreateNamespace(ctx, "tiles", copiesOn(2))

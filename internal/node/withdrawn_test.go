@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/node"
 )
 
 // hasty is far, with less patience.
@@ -28,7 +31,7 @@ func (l laggard) wantUnheard(ref string, remove func(*client.Client) error) {
 	var err error
 	c := l.hasty()
 	l.await("the removal reaches the log", func() bool { err = remove(c); return client.Code(err) != client.Unavailable })
-	if client.Code(err) != client.Unknown {
+	if l.t.Log(err); client.Code(err) != client.Unknown {
 		l.t.Fatalf("the removal gave %v, and %s then gave %q at a replica that is cut off", err, ref, l.answer(l.t.Context(), ref))
 	}
 	l.await("the others have applied the removal", func() bool {
@@ -76,7 +79,11 @@ func TestTheDeletionOfANamespaceThatHadASnapshotWaitsForAReplicaThatReachesNobod
 		_, err := l.far.GetNamespace(ctx, "tiles")
 		return rootErr == nil && err == nil
 	})
-	l.wantUnheard("v1", func(c *client.Client) error { return c.DeleteNamespace(ctx, "tiles") })
+	for range 2 { // The second finds no such name, and must not say so either.
+		l.wantUnheard("v1", func(c *client.Client) error { return c.DeleteNamespace(ctx, "tiles") })
+	}
+	l.heal()
+	l.await("a repeat says that it is gone", func() bool { return client.Code(l.far.DeleteNamespace(ctx, "tiles")) == client.NotFound })
 }
 
 // To wait for longer would be to wait for ever for a node that has died (journal, bug 21).
@@ -91,8 +98,8 @@ func TestARemovalDoesNotWaitForAReplicaThatHasBeenReplaced(t *testing.T) {
 	knownbug.Expect(t, "21", l.answer(ctx, "draft") == "old", "a removed snapshot reads at a replica that has been cut off for so long that it was replaced")
 }
 
-// The log's record of a request does not say what kind it was. Clients ask again instead, but older ones took this for success.
-func TestSettleTellsOnlyThatARemovalWasApplied(t *testing.T) {
+// Callers take Settle's word for the request's own.
+func TestSettleWaitsForTheReplicasAsTheRemovalDid(t *testing.T) {
 	l := newLaggardReplacedAfter(t, "draft", time.Hour)
 	ns, err := l.far.GetNamespace(t.Context(), "tiles")
 	must(t, err)
@@ -104,6 +111,32 @@ func TestSettleTellsOnlyThatARemovalWasApplied(t *testing.T) {
 	l.await("the removal is applied", func() bool {
 		return strings.Contains(post("DeleteSnapshot", request+`, "name": "draft"}`).body, "cannot be told")
 	})
+	var settled answer
+	l.await("an answer", func() bool {
+		settled = post("Settle", request+"}")
+		return settled.status == http.StatusOK || strings.Contains(settled.body, "cannot be told")
+	})
+	if settled.status == http.StatusOK {
+		t.Fatalf("Settle calls the removal applied, and a replica that is cut off gives %q", l.answer(t.Context(), "draft"))
+	}
+	l.heal()
 	l.await("it is settled", func() bool { return post("Settle", request+"}").status == http.StatusOK })
-	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removal that Settle has called applied is not gone at a replica that is cut off")
+}
+
+// The copy answers for the replica, and nothing tells the cluster that the original runs too.
+func TestARemovalDoesNotWaitForTheOriginalOfACopiedNode(t *testing.T) {
+	s := newSite(t)
+	s.replaceAfter, s.adjustFounded = time.Hour, func(config *node.Config) { config.FS = vfs.NewCrashableMem() }
+	l := s.foundWithLaggard("draft")
+	l.partition(func(a, b string) bool {
+		return a != tester && a != b && (a == l.follower.Advertise || b == l.follower.Advertise)
+	})
+	copied := l.follower.Config
+	copied.FS, copied.Advertise = l.follower.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), "copy:1"
+	l.start(copied)
+	l.await("the removal is acknowledged", func() bool {
+		err := l.far.DeleteSnapshot(t.Context(), "tiles", "draft")
+		return err == nil || client.Code(err) == client.NotFound
+	})
+	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removed snapshot reads at the original of a copied node, which is cut off")
 }

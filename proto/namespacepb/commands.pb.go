@@ -1736,8 +1736,10 @@ func (x *CreateSnapshot) GetRef() string {
 }
 
 type DeleteSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Has the result give `removed_snapshot`. Older entries lack it, and their results are recorded as they were.
+	SayRemoved    bool `protobuf:"varint,275,opt,name=say_removed,json=sayRemoved,proto3" json:"say_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1777,6 +1779,13 @@ func (x *DeleteSnapshot) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteSnapshot) GetSayRemoved() bool {
+	if x != nil {
+		return x.SayRemoved
+	}
+	return false
 }
 
 // Reserve opens a lease, or renews one, and sees to its budget.
@@ -2068,9 +2077,11 @@ type Result struct {
 	// For Batch: one for each command that was tried. The rest did not fit in the entry's work.
 	Results []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
 	// For Swap: some block has stayed where it was, since only its old pack survives the loss of a zone.
-	HeldBack      bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeldBack bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	// For DeleteSnapshot: the name, if that snapshot is removed, now or since before. Settle must not say so until every replica has heard.
+	RemovedSnapshot string `protobuf:"bytes,275,opt,name=removed_snapshot,json=removedSnapshot,proto3" json:"removed_snapshot,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -2192,6 +2203,13 @@ func (x *Result) GetHeldBack() bool {
 		return x.HeldBack
 	}
 	return false
+}
+
+func (x *Result) GetRemovedSnapshot() string {
+	if x != nil {
+		return x.RemovedSnapshot
+	}
+	return ""
 }
 
 type Refusal struct {
@@ -5239,9 +5257,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Settle\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\tR\x03ref\"$\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\"F\n" +
 	"\x0eDeleteSnapshot\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xdc\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vsay_removed\x18\x93\x02 \x01(\bR\n" +
+	"sayRemoved\"\xdc\x01\n" +
 	"\aReserve\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x1d\n" +
@@ -5263,7 +5283,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\x97\x04\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xc3\x04\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -5278,7 +5298,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06header\x18\x05 \x01(\v2\x17.varve.namespace.HeaderR\x06header\x121\n" +
 	"\x14refused_replacements\x18\b \x03(\tR\x13refusedReplacements\x121\n" +
 	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\x12\x1c\n" +
-	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\"G\n" +
+	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\x12*\n" +
+	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xef\b\n" +

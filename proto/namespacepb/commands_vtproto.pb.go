@@ -779,6 +779,7 @@ func (m *DeleteSnapshot) CloneVT() *DeleteSnapshot {
 	}
 	r := new(DeleteSnapshot)
 	r.Name = m.Name
+	r.SayRemoved = m.SayRemoved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -890,6 +891,7 @@ func (m *Result) CloneVT() *Result {
 	r.FreeBytes = m.FreeBytes
 	r.Header = m.Header.CloneVT()
 	r.HeldBack = m.HeldBack
+	r.RemovedSnapshot = m.RemovedSnapshot
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -4029,6 +4031,18 @@ func (m *DeleteSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SayRemoved {
+		i--
+		if m.SayRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
@@ -4299,6 +4313,15 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RemovedSnapshot) > 0 {
+		i -= len(m.RemovedSnapshot)
+		copy(dAtA[i:], m.RemovedSnapshot)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedSnapshot)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.HeldBack {
 		i--
@@ -8634,6 +8657,9 @@ func (m *DeleteSnapshot) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SayRemoved {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8795,6 +8821,10 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.HeldBack {
 		n += 3
+	}
+	l = len(m.RemovedSnapshot)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14037,6 +14067,26 @@ func (m *DeleteSnapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 275:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SayRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SayRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14998,6 +15048,38 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeldBack = bool(v != 0)
+		case 275:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSnapshot", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedSnapshot = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

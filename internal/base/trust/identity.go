@@ -34,11 +34,11 @@ type Dial = func(ctx context.Context, address string) (net.Conn, error)
 // Identity is one process's certificate from the authority. Its key never leaves memory, and it renews itself.
 type Identity struct {
 	authority *Authority
-	hosts     []string
 	// peers is for both ends of a connection between nodes.
 	peers *tls.Config
 
 	mu      sync.Mutex
+	hosts   []string
 	current *tls.Certificate
 	made    time.Time
 }

@@ -14,8 +14,11 @@ const handshakeRecord = 0x16
 
 // Port is how a node receives connections. Nodes, clients with TLS and clients without all come to the same address.
 type Port struct {
-	config    *tls.Config
+	identity  *Identity
 	strangers *strangers
+	// config is for once the node has joined a cluster. Before that, no session may be kept to be resumed.
+	config, before *tls.Config
+	joined         atomic.Bool
 }
 
 // Port returns a port that shows clients the operator's certificate, or the identity's own if that is nil.
@@ -33,7 +36,10 @@ func (id *Identity) Port(operator *OperatorCertificate) *Port {
 	if operator != nil {
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return operator.get(), nil }
 	}
-	return &Port{config: config, strangers: newStrangers()}
+	p := &Port{identity: id, strangers: newStrangers(), config: config, before: config.Clone()}
+	p.before.SessionTicketsDisabled = true
+	p.joined.Store(operator != nil) // An operator's certificate says nothing of the cluster.
+	return p
 }
 
 // Listener wraps a listener, whose connections are then of the type *Conn.
@@ -64,6 +70,8 @@ type Conn struct {
 	failure error
 	tls     atomic.Pointer[encrypted]
 	peer    bool
+	// unplaced says that its handshake began before the port's Join.
+	unplaced bool
 	// known is set once it is no stranger.
 	known atomic.Bool
 }
@@ -77,7 +85,11 @@ func (c *Conn) open() {
 		c.inner = plain{c.Conn, &s.ahead}
 		return
 	}
-	e := encrypt(s, tls.Server, c.port.config)
+	config := c.port.config
+	if c.unplaced = !c.port.joined.Load(); c.unplaced {
+		config = c.port.before
+	}
+	e := encrypt(s, tls.Server, config)
 	if c.failure = e.Handshake(); c.failure != nil {
 		c.failure = &net.OpError{Op: "read", Net: "tls", Err: c.failure}
 		return

@@ -74,6 +74,8 @@ type standing struct {
 	barred    atomic.Bool // it is in recovery
 	unsettled atomic.Bool // it is barred or below its floor
 	damaged   atomic.Bool // it has been condemned, or cannot be started from what the disk holds
+	// returnedTo is the floor with which its last recovery ended. Unlike `floor` it stays.
+	returnedTo atomic.Pointer[position]
 
 	start   uint64   // the host's, for which the rest holds
 	inquiry *inquiry // from the start of recovery until the floor is reached
@@ -95,6 +97,7 @@ func (r *replica) takeStanding(old *replica) {
 	switch opened, config := r.host.opened.Load(), &r.host.config; {
 	case old != nil && old.id == r.id:
 		r.start, r.inquiry, r.served, r.floor, r.roster.told = old.start, old.inquiry, old.served, old.floor, old.roster.told
+		r.returnedTo.Store(old.returnedTo.Load())
 	case opened && config.Directory.MayHaveHad(r.group, r.id), !opened && config.Recovering:
 		r.inquiry = newInquiry()
 	}
@@ -135,6 +138,7 @@ func (r *replica) endRecovery(term uint64, floor position) {
 		Type: raftpb.MsgVote.Enum(), From: &self, To: &self, Term: new(max(term, r.term, seedTerm)), LogTerm: new(uint64(math.MaxUint64)),
 	})
 	r.served, r.floor, r.silentTicks = true, floor, 0
+	r.returnedTo.Store(&floor)
 	r.inquiry.restart(r.host.loop.ticks)
 	r.publishStanding(nil)
 	r.begin()

@@ -30,6 +30,34 @@ func (h *Host) Vouch(group uint64, matters func(command []byte) bool) (voters []
 	return voters
 }
 
+// MayLack reports whether this replica's rows may lack a command that matters to the caller, and that was committed before its last
+// recovery ended. Its node may have been told of such a one, or have applied it, and have forgotten that when it stopped.
+func (h *Host) MayLack(group uint64, matters func(command []byte) bool) bool {
+	r, err := h.running(group)
+	if err != nil || r.returnedTo.Load() == nil {
+		return false
+	}
+	floor := *r.returnedTo.Load()
+	rows, err := h.readApplied(group)
+	if err != nil {
+		return true
+	}
+	reached := position{rows.Term, rows.Index}
+	if !reached.before(floor) {
+		return false
+	}
+	_, entries := r.unapplied()
+	for _, e := range entries {
+		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 && matters(e.GetData()) {
+			return true
+		}
+		if reached = (position{e.GetTerm(), e.GetIndex()}); !reached.before(floor) {
+			return false
+		}
+	}
+	return true
+}
+
 // unapplied returns the voters that the rows have, and all of the log after the rows, or else nothing.
 func (r *replica) unapplied() (voters []uint64, entries []*raftpb.Entry) {
 	h, group := r.host, r.group

@@ -115,6 +115,9 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 		if answer := namespace.AnswerIfWithdrawn(query, func(snapshot string) bool { return s.withdrawals.has(withdrawal{c.Group, snapshot}) }); answer != nil {
 			return answer, nil
 		}
+		if s.host.MayLack(c.Group, func(entry []byte) bool { return namespace.MayWithdraw(entry, query) }) {
+			return nil, errs.New(errs.Unavailable, "this replica has restarted, and has yet to catch up with what may have been removed")
+		}
 	}
 	var voters []uint64
 	if c.Vouch {

@@ -7,6 +7,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -53,6 +54,8 @@ type Config struct {
 	// So are Recovering and Directory.
 	Recovering bool
 	Directory  consensus.Directory
+	// Withdrawals are those of the process's earlier Servers, or nil.
+	Withdrawals *Withdrawals
 }
 
 // Server is a node's meta role.
@@ -74,7 +77,7 @@ type Server struct {
 	batches  *admission.Limiter
 	room     room
 	// withdrawals are the removals that this node has been told of, beside its logs.
-	withdrawals withdrawals
+	withdrawals *Withdrawals
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	stop    context.CancelFunc
@@ -90,7 +93,7 @@ func Open(c Config) (*Server, error) {
 		prompts: make(chan *replica, maxWaitingPrompts),
 		batches: admission.NewLimiter("commits", queueDelay),
 
-		withdrawals: withdrawals{told: map[withdrawal]bool{}},
+		withdrawals: cmp.Or(c.Withdrawals, new(Withdrawals)),
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop

@@ -18,7 +18,8 @@ import (
 
 // In an outage one replica's word is taken for a snapshot, and a replica that is cut off cannot tell that from an outage.
 // So a removal is acknowledged only once every replica has heard of it. One that its leader cannot reach may hear of it from any
-// node. It keeps that in memory, since after a restart it serves nothing until it has heard from its group.
+// node. It keeps that in memory, since after a restart it serves nothing until it has heard from its group, and has all
+// that was removed by then (consensus.MayLack).
 
 const (
 	// withdrawPatience is how long a removal waits for its replicas, before it says that it does not know.
@@ -102,19 +103,20 @@ type withdrawal struct {
 	snapshot string
 }
 
-type withdrawals struct {
+// Withdrawals are the removals that a node has been told of. They must outlast a Server whose successor skips recovery.
+type Withdrawals struct {
 	mu   sync.Mutex
 	told map[withdrawal]bool
 }
 
-func (w *withdrawals) has(one withdrawal) bool {
+func (w *Withdrawals) has(one withdrawal) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.told[one]
 }
 
 // add makes room by forgetting those that are needless by now. That is asked of the disk, and so without the lock.
-func (w *withdrawals) add(one withdrawal, needless func(withdrawal) bool) error {
+func (w *Withdrawals) add(one withdrawal, needless func(withdrawal) bool) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.told) >= maxWithdrawals {
@@ -128,6 +130,9 @@ func (w *withdrawals) add(one withdrawal, needless func(withdrawal) bool) error 
 	}
 	if len(w.told) >= maxWithdrawals && !w.told[one] {
 		return errs.New(errs.Overloaded, "this node's replicas have too many removals to catch up with")
+	}
+	if w.told == nil {
+		w.told = map[withdrawal]bool{}
 	}
 	w.told[one] = true
 	return nil

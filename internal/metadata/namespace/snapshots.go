@@ -52,12 +52,20 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 }
 
 func (s step) deleteSnapshot(del *pb.DeleteSnapshot) *pb.Result {
-	snapshot, err := readSnapshot(s.rows, del.GetName())
+	result := s.removeSnapshot(del.GetName())
+	if snapshot := (&pb.Snapshot{}); del.GetSayRemoved() && s.rows.Get(textKey(tableSnapshots, del.GetName()), snapshot) && snapshot.Deleted {
+		result.RemovedSnapshot = del.GetName()
+	}
+	return result
+}
+
+func (s step) removeSnapshot(name string) *pb.Result {
+	snapshot, err := readSnapshot(s.rows, name)
 	if err != nil {
 		return failed(err)
 	}
 	snapshot.Deleted = true
-	s.batch.Put(textKey(tableSnapshots, del.GetName()), snapshot)
+	s.batch.Put(textKey(tableSnapshots, name), snapshot)
 	s.header.Snapshots--
 	s.unpin(snapshot.Version, false)
 	return succeeded(snapshot.Version)
