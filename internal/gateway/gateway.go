@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -69,16 +70,18 @@ type Gateway struct {
 	maps      *cluster.Cache
 	meta      *meta.Client
 	packs     *packs.Packs
+	asker     confirm.Asker
 	leases    *leases.Keeper
 	batches   batcher
 	meter     *meter
 	stopMeter context.CancelFunc
 	records   *records
+	readings  readings
 
 	commits, reads *admission.Limiter
 	refusals       struct{ buffers, staging, stalled atomic.Uint64 }
 
-	leaseLife, transactionLife time.Duration
+	leaseLife, transactionLife, readingPatience time.Duration
 	// outages has an outage for the ID of each namespace that was last found without a leader.
 	outages sync.Map
 	// clocks has a *clock for each namespace's ID.
@@ -117,6 +120,8 @@ func New(c Config) *Gateway {
 		packs:            packs.New(c.Net, c.Maps, buffers),
 		leases:           leases.NewKeeper(c.Meta, leaseLife, c.Log),
 		leaseLife:        leaseLife,
+		readings:         readings{open: map[readingKey]*reading{}},
+		readingPatience:  progressPatience,
 		smallCluster:     c.SmallCluster,
 		cores:            c.Cores,
 		transactionLife:  cmp.Or(c.TransactionLife, defaultTransactionLife),
@@ -132,6 +137,7 @@ func New(c Config) *Gateway {
 		spool:            c.Spool,
 		records:          newRecords(c.Log),
 	}
+	g.asker = confirm.Asker{Meta: c.Meta, Packs: g.packs}
 	g.commits, g.reads = newLimiters(cmp.Or(c.QueueDelay, DefaultQueueDelay))
 	g.batches = batcher{g: g, beat: cmp.Or(c.Beat, DefaultBeat), unproposed: map[uint32]int{}}
 	ctx, stop := context.WithCancel(context.Background())
@@ -211,10 +217,17 @@ func errRecreated(name string) error {
 // ask reads from a namespace. A query that names its versions needs no majority. One that names a
 // transaction is a use of it, and waits a while if that is at work on a large change.
 func (g *Gateway) ask(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (answer *pb.Answer, err error) {
+	bound, err := g.unbind(ctx, ns, &query.Ref)
+	if diff := query.GetDiff(); diff != nil && err == nil {
+		_, err = g.unbind(ctx, ns, &diff.FromRef)
+	}
+	if err != nil {
+		return nil, err
+	}
 	fixed := func(ref string) bool { return !names.IsMoving(ref) && !names.IsTransaction(ref) }
 	for poll := newPoll(true); ; {
 		if fixed(query.Ref) && (query.GetDiff() == nil || fixed(query.GetDiff().FromRef)) {
-			answer, err = g.askFixed(ctx, ns, query)
+			answer, err = g.askFixed(ctx, ns, query, bound)
 		} else {
 			answer, err = g.meta.QueryWithin(ctx, ns, query, g.batches.untilProposal(ns))
 		}

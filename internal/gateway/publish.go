@@ -59,6 +59,8 @@ type Destination struct {
 	Hold bool
 	// Call, if set, is the same in every attempt at one write, which is then applied once.
 	Call []byte
+	// Attempt says more of this one. It may be filled in until the commit.
+	Attempt *pb.Attempt
 }
 
 // Publish is one commit in the making: its changes are added, its bytes go to the stores as they
@@ -80,6 +82,8 @@ type Publish struct {
 	changeBytes int64
 	// unconfirmed says why the stores do not vouch for what it reuses.
 	unconfirmed *errs.Error
+	grounds     grounds
+	readings    []*reading
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
 
@@ -120,12 +124,28 @@ func (g *Gateway) Begin(ctx context.Context, to Destination, mostBytes int64) (*
 
 // Add adds a change. For a put it reads the content to its end; for any other change content is nil.
 func (p *Publish) Add(change *varvepb.Change, content Content) error {
-	return p.AddLogged(&pb.Change{Change: change}, content)
+	added := &pb.Change{Change: change, IfEtag: change.GetIfEtag()}
+	if added.IfEtag != "" {
+		ofOneFile := change.GetPut() != nil || change.GetDelete() != nil && !change.GetDelete().MissingOk && !change.Recursive
+		if !ofOneFile || p.to.Transaction == "" {
+			return errs.New(errs.Invalid, "if_etag is for a put or delete of one file in a transaction or a branch; give %q an if_version", change.Path)
+		}
+		change.IfEtag = "" // The log has its own field.
+	}
+	return p.AddLogged(added, content)
 }
 
 // AddLogged is Add for a change as the log takes it. A put that reuses blocks has no content. The change's Object
 // may be filled in until the next call, since it tells of the content.
-func (p *Publish) AddLogged(added *pb.Change, content Content) error {
+func (p *Publish) AddLogged(added *pb.Change, content Content) (err error) {
+	if from := added.GetChange().GetCopy(); from != nil {
+		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+	} else if from := added.GetChange().GetRestore(); from != nil {
+		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+	}
+	if err != nil {
+		return err
+	}
 	if err := namespace.CheckLogged(added); err != nil {
 		return err
 	}
@@ -138,7 +158,6 @@ func (p *Publish) AddLogged(added *pb.Change, content Content) error {
 		p.blocks += len(added.Blocks)
 		return nil
 	}
-	var err error
 	if p.upload == nil {
 		if p.upload, err = p.g.beginUpload(p.uploading, p.ns, p.to, p.mostBytes); err != nil {
 			return p.g.checkSuccessor(p.ctx, p.ns, err)
@@ -186,7 +205,9 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	w := write{began: time.Now(), ns: p.ns, id: options.GetRequestId()}
 	work := p.g.commits.Begin(p.flow)
 	outcome, err := p.commit(options, &w)
-	work.End(served(err))
+	if work.End(served(err)); errs.Is(err, errs.Overloaded) && errs.From(err, "").InProgress {
+		p.readings = nil // They are left for the next attempt.
+	}
 	return outcome, p.g.records.write(p.ctx, w, outcome, err)
 }
 
@@ -199,11 +220,13 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 		return nil, err
 	}
 	w.id, options = r.id, logged(p.ctx, options)
-	spills := p.spill != nil || p.to.Transaction == "" && p.blocks > pieceBlocks
-	if err := p.confirmPiece(spills); err != nil {
+	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.writtenBytes > readBackUploadBytes)
+	unread, err := p.confirmPiece(r, spills)
+	if err != nil {
 		return nil, err
 	}
-	if p.small() && p.unconfirmed == nil {
+	spills = spills || unread && p.to.Transaction == ""
+	if !spills && p.small() && p.unconfirmed == nil {
 		if result, err := p.commitInBatch(r, options); result != nil || err != nil {
 			return r.conclude(p.ctx, result, err)
 		}
@@ -212,7 +235,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	piece.Call, piece.Awaited = p.to.Call, p.to.Transaction != ""
+	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
 	if p.upload != nil {
 		p.upload.dropIntake()
 	}
@@ -228,11 +251,8 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 		return nil, r.doubt.Explain(err)
 	}
 	commit := &pb.CommitTransaction{Transaction: p.spill.ref, Options: options}
-	// A piece that only proved too large has been confirmed already.
-	if spills {
-		if err := r.confirmTransaction(p.ctx, commit); err != nil {
-			return nil, r.doubt.Explain(err)
-		}
+	if err := r.confirmTransaction(p.ctx, commit); err != nil {
+		return nil, r.doubt.Explain(err)
 	}
 	// From here on the log sees the spill through, or ends it. If the log never hears of the commit, it expires.
 	p.spill.leave()
@@ -252,6 +272,9 @@ func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
 	for round := 1; ; round++ {
 		result, err := p.confirmUploads(piece.Packs), error(nil)
 		if result == nil {
+			if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
+				r.evidence = p.g.evidence(p.ns, piece.Packs, p.grounds)
+			}
 			result, err = r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
 		}
 		if err != nil || len(result.Refusals) == 0 || round == maxGateRounds {
@@ -306,7 +329,7 @@ func ownFailure(err error) error {
 }
 
 func (p *Publish) spillPiece() error {
-	if err := p.confirmPiece(true); err != nil {
+	if _, err := p.confirmPiece(nil, true); err != nil {
 		return err
 	}
 	piece, err := p.takePiece()
@@ -336,6 +359,9 @@ func (p *Publish) Close() {
 	}
 	if p.spill != nil {
 		p.spill.release()
+	}
+	for _, r := range p.readings {
+		p.g.readings.end(r)
 	}
 	p.leave()
 	p.g.changes.Give(p.flow, p.changeBytes)

@@ -80,6 +80,8 @@ type Progress struct {
 	DueMs, AdvanceMs uint64
 	// Mending says that a commit waits for the packs that a Survey names to be rewritten, and gives up after some Advances.
 	Mending bool
+	// Asking says that a commit waits for the stores' word, and Questions finds it.
+	Asking bool
 	// Paused says that a job waits for an Advance that is not short of room.
 	Paused bool
 
@@ -120,8 +122,9 @@ func (m *Machine) Progress() Progress {
 		p.LeasesDueMs = m.leases.dueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0
 		p.DueMs, p.AdvanceMs = collectionTimes(h)
+		p.Asking = awaitsVouch(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
 		p.Paused = slices.ContainsFunc(h.Working, m.paused)
-		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && (h.StagedCommit != nil || m.anyGoesOn(h.Committing))
+		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
 		p.Raising, p.Relieving = h.RaisedIndex != 0, h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
 		if h.RecodableBytes > 0 && recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
@@ -266,6 +269,8 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 		return s.raised(op.Raised)
 	case *pb.Command_Relieve:
 		return s.relieve(op.Relieve.GetKeys())
+	case *pb.Command_Vouch:
+		return s.vouch(op.Vouch)
 	case *pb.Command_Checked:
 		return s.checked(op.Checked)
 	case *pb.Command_TellStores:

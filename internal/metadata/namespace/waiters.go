@@ -38,7 +38,7 @@ func (s step) endPiece(lease *pb.Lease, job *pb.Job, trial bool, err error) {
 		asked := []*pb.Change{{Change: waiter.Change}}
 		s.claim(lease, asked[0])
 		addRemovals(t, asked)
-		s.recordCall(waiter.Call, addChanges(nil, asked), 0)
+		s.recordCall(newCall(waiter.Call, addChanges(nil, asked), nil), 0)
 		s.recordLate(waiter.Request, succeeded(0))
 	}
 }
