@@ -51,9 +51,8 @@ class Historian(CommandJob):
         if (got := self.named(f"~{back}")) is not None and (later := self.rpc("Log", limit=1)[1]):
             self.run.observe("P99", "a ref counts back from a fresh head", head <= got + back <= int(later["entries"][0]["version"]), [True], [head, got, back])
         date = (datetime.datetime.fromtimestamp(0, datetime.timezone.utc) + datetime.timedelta(milliseconds=moment)).isoformat(timespec="milliseconds")
-        if times[min(times)] <= moment < times[head] and (got := self.named(date)) is not None:
-            fit = [v for v, t in times.items() if t <= moment < times.get(v + 1, 0)]  # Only one, unless commits that overlapped have their times crossed.
-            self.run.observe("P99", "a date names the last version by then", got, fit, [date, times])
+        if min(times.values()) <= moment < max(times.values()) and (got := self.named(date)) is not None:
+            self.run.observe("P99", "a date names the last version by then", got, [max(v for v, t in times.items() if t <= moment)], [date, times])
 
     def revert(self):
         """A revert races a write to one of its two files. Whichever is first, that write stays, and the revert is whole or nothing."""

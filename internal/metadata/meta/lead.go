@@ -166,6 +166,8 @@ func (s *Server) prompt(r *replica) {
 // get their turns between the pieces. Endings ride with it, and beyond what one entry takes, with more of them.
 func (s *Server) advance(r *replica, endings []*pb.EndLease) {
 	propose := func(endings []*pb.EndLease, done func(any, error)) {
+		r.stamping.Lock()
+		defer r.stamping.Unlock()
 		s.host.Propose(r.group, r.stamp(encode(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}, AlsoEnd: endings})), done)
 	}
 	s.tellStores(r.group, r)

@@ -21,6 +21,9 @@ type replica struct {
 	// tellingEpoch is the newest epoch of the nodes that is on its way into the log.
 	tellingEpoch atomic.Uint64
 	telling      sync.Mutex
+	// stamping is held from an entry's stamp until it has its place in the log. Else a later version could have an
+	// earlier time, and a date would name the wrong one.
+	stamping sync.Mutex
 	// onAgenda is set while the next tick will look at it. alarm puts it there later, and belongs to the ticks.
 	onAgenda atomic.Bool
 	alarm    *time.Timer

@@ -243,6 +243,8 @@ func (s *Server) propose(c call) {
 		done = s.logRequests(c, done)
 	}
 	s.tellStores(c.Group, r)
+	r.stamping.Lock()
+	defer r.stamping.Unlock()
 	entry := r.stamp(c.Body)
 	s.host.Propose(c.Group, entry, s.ahead.add(entry, done))
 }

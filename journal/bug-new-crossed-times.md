@@ -1,0 +1,11 @@
+# Bug. A later version could have an earlier time, and a date then named the wrong one
+
+**How it showed.** Once in `make promise-check` (P99), with no clock set back. Versions 798, 799 and 800 had the times .619, .626 and .619. The moment .619 named 798, although the log says that 800 had been made by then.
+
+**Cause.** The leader read its clock, decoded the entry, and only then queued it for the log. A commit from another gateway could overtake it meanwhile. A date is looked up by halving, which needs the times in order.
+
+**Fix.** A replica stamps and queues one entry at a time. Times that are already in a log stay as they are, and clocks that differ between leaders, or are set back, can still cross them ([limits](../docs/limits.md)).
+
+**Test.** `TestCommitsThatOverlapHaveTheirTimesInTheOrderOfTheirVersions` in `internal/gateway`. Without the fix 14 of its 480 versions were out of order, by up to 40 ms.
+
+**Cost.** One namespace's entries are decoded one after another, no longer side by side. That is a tenth of the work of applying them, which is serial too. It was not measured. No format changes.
