@@ -65,9 +65,11 @@ func (u *upload) dropIntake() {
 // takeBudget sets aside staging room for the whole upload, if its size is known.
 func (u *upload) takeBudget() error {
 	if u.mayShareLease() {
-		err := u.take(u.leftBytes)
-		u.sized = err == nil
-		return err
+		err := u.lease.Take(u.ctx, uint64(u.leftBytes))
+		// Only a lease of its own draws on what a transaction has reserved, or is told that it is the youngest.
+		if u.sized = err == nil; u.to.Transaction == "" || !errs.Is(err, errs.Overloaded) {
+			return u.g.countStaging(err)
+		}
 	}
 	bytes := uint64(0)
 	if u.leftBytes != unbounded {

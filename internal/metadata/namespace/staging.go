@@ -16,8 +16,6 @@ const (
 	spareShare = 8
 	// KeptShare of the cap is kept for small publishes. They ask for at most a SmallShare of it, under a shared lease.
 	KeptShare, SmallShare = 16, 1024
-	// A transaction is told to give up because of shared leases only within this last part of the limit.
-	lastShare = 4
 	// Upkeep may stage as much again as the cap, and at least this, so that any one pack can be repaired or moved.
 	leastUpkeepBytes = 4 * block.MaxBytes
 	// Room comes free only as leases end, and each try costs an entry.
@@ -35,8 +33,8 @@ type staging struct {
 	sharedBytes uint64
 	// unused is what transactions have reserved, and neither written nor begun to upload.
 	unused map[uint64]uint64
-	// youngest is the last to begin of the transactions that have written bytes.
-	youngest uint64
+	// youngest is the last to begin of the transactions that have written bytes, and youngestHolder of those that have written or reserved any.
+	youngest, youngestHolder uint64
 }
 
 func sumStaging(open iter.Seq[*pb.Lease], upkeep bool) staging {
@@ -55,6 +53,9 @@ func sumStaging(open iter.Seq[*pb.Lease], upkeep bool) staging {
 			s.transactionBytes += max(staged, t.ReservedBytes)
 			if t.ReservedBytes > staged {
 				s.unused[lease.Id] = t.ReservedBytes - staged
+			}
+			if max(staged, t.ReservedBytes) > 0 {
+				s.youngestHolder = max(s.youngestHolder, lease.Id)
 			}
 			if staged > 0 {
 				s.youngest = max(s.youngest, lease.Id)
@@ -97,15 +98,15 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 }
 
 // refuse tells most to try again. But transactions that fill the cap could wait for each other for ever, so the youngest is told to give up.
-// Nor can it wait for the last of the room while shared leases have that: every write keeps one open, its own tries too.
+// Nor can it wait for the room that shared leases have: every write keeps one open, its own tries too.
 func (s staging) refuse(bytes, limit, transaction uint64) error {
-	lasting := s.transactionBytes + min(s.sharedBytes, limit/lastShare)
+	youngest := transaction != 0 && (transaction == s.youngest || transaction == s.youngestHolder)
 	switch {
 	case bytes > limit:
 		return errs.New(errs.Full, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", bytes, limit)
-	case transaction != 0 && transaction == s.youngest && lasting+bytes > limit:
-		return errs.New(errs.Full, "open transactions hold %d of the %d bytes that the namespace stages, and this is the youngest of them: "+
-			"commit or abort it, and give its size when it begins again", s.transactionBytes, limit)
+	case youngest && s.transactionBytes+s.sharedBytes+bytes > limit:
+		return errs.New(errs.Full, "open transactions hold %d of the %d bytes that the namespace stages, gateways keep %d for small writes, and this is the youngest: "+
+			"commit or abort it, and give its size when it begins again", s.transactionBytes, limit, s.sharedBytes)
 	}
 	err := errs.New(errs.Overloaded, "the upload needs %d bytes, and %d of the namespace's %d are already staged", bytes, s.bytes, limit)
 	err.RetryAfterMs = stagingRetryMs

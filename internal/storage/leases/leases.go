@@ -28,6 +28,8 @@ const (
 	// A lease asks for as much spare budget as has been used of it, within these bounds.
 	minSpareBytes = 4 << 20
 	maxSpareBytes = 256 << 20
+	// Under a small cap it asks for at most this part, or a dozen gateways would hold most of it, but for enough for a small publish.
+	capShare, leastSpareBytes = 64, 512 << 10
 )
 
 // Keeper opens, renews and ends leases.
@@ -141,7 +143,7 @@ func (k *Keeper) share(ns *clusterpb.Namespace) (*Lease, *opening) {
 	// A lease grows this old only if no command comes for its successor to ride with.
 	if (l == nil || time.Since(l.openedAt) > k.life*3/2) && k.opening[ns.Id] == nil {
 		k.opening[ns.Id] = &opening{done: make(chan struct{})}
-		go k.openFor(ns, k.successor(l))
+		go k.openFor(ns, k.successor(ns, l))
 	}
 	if l == nil {
 		return nil, k.opening[ns.Id]
@@ -155,10 +157,10 @@ func (k *Keeper) share(ns *clusterpb.Namespace) (*Lease, *opening) {
 func (l *Lease) stale() bool { return time.Since(l.renewedAt) > l.keeper.life*3/4 }
 
 // successor asks for a lease with the room that the last one, if any, has needed.
-func (k *Keeper) successor(last *Lease) *pb.Reserve {
-	reserve := &pb.Reserve{LifeMs: uint64(k.life.Milliseconds()), SpareBytes: minSpareBytes, Upkeep: k.upkeep}
+func (k *Keeper) successor(ns *clusterpb.Namespace, last *Lease) *pb.Reserve {
+	reserve := &pb.Reserve{LifeMs: uint64(k.life.Milliseconds()), SpareBytes: spareFor(ns.FirstSettings, 0), Upkeep: k.upkeep}
 	if last != nil {
-		reserve.SpareBytes = spareFor(last.takenBytes)
+		reserve.SpareBytes = spareFor(last.Settings, last.takenBytes)
 	}
 	return reserve
 }
@@ -244,16 +246,18 @@ func (k *Keeper) tryTake(l *Lease, bytes uint64) (needBytes uint64, granted bool
 	if need > l.budgetBytes {
 		return need, false
 	}
-	if l.takenBytes = need; l.budgetBytes-need < spareFor(need)/4 {
+	if l.takenBytes = need; l.budgetBytes-need < spareFor(l.Settings, need)/4 {
 		k.renewSoon(l)
 	}
 	return need, true
 }
 
-func spareFor(takenBytes uint64) uint64 { return min(max(takenBytes, minSpareBytes), maxSpareBytes) }
+func spareFor(settings *varvepb.Settings, takenBytes uint64) uint64 {
+	return min(max(takenBytes, minSpareBytes), maxSpareBytes, max(settings.GetMaxStagedBytes()/capShare, leastSpareBytes))
+}
 
 func (l *Lease) renewal(needBytes uint64) *pb.Reserve {
-	return &pb.Reserve{Lease: l.id, NeedBytes: needBytes, SpareBytes: spareFor(needBytes)}
+	return &pb.Reserve{Lease: l.id, NeedBytes: needBytes, SpareBytes: spareFor(l.Settings, needBytes)}
 }
 
 // renewed is called with Keeper.mu held.

@@ -57,8 +57,8 @@ func (k *Keeper) nextNeed(l *Lease) *pb.Reserve {
 	case l == nil || l.riding || l.users == 0 || k.ctx.Err() != nil:
 		return nil
 	case time.Since(l.openedAt) > k.life/2:
-		return k.successor(l)
-	case time.Since(l.renewedAt) > k.life/10 || l.budgetBytes-l.takenBytes < spareFor(l.takenBytes)/2:
+		return k.successor(l.ns, l)
+	case time.Since(l.renewedAt) > k.life/10 || l.budgetBytes-l.takenBytes < spareFor(l.Settings, l.takenBytes)/2:
 		return l.renewal(l.takenBytes)
 	}
 	return nil
