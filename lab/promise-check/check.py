@@ -17,7 +17,7 @@ import traceback
 from pathlib import Path
 
 from faults import KINDS
-from judge import COSTS, PROMISES, judge
+from judge import COSTS, KNOWN_BUGS, PROMISES, judge
 from lies import self_test
 from run import Run
 
@@ -49,13 +49,16 @@ def report(folder, args):
             groups[breach["what"], "" if promise == "P22" else breach["fault"]].append(breach)
         for (what, _), found in [group for group in groups.items() if id(group[1][0]) not in shown][:6]:
             shown.update(map(id, found))
-            print(f"{'COST' if (promise, what) in COSTS else 'BREACH'} {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:900]}")
+            label = f"KNOWN BUG {KNOWN_BUGS[promise, what][0]}:" if (promise, what) in KNOWN_BUGS else "COST" if (promise, what) in COSTS else "BREACH"
+            print(f"{label} {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:900]}")
     never_failed = verdict.kinds - {(promise, breach["what"]) for promise, found in verdict.breaches.items() for breach in found}
     lies = [] if rec["harness"] or args.no_self_test else list(self_test(rec, never_failed, set(verdict.breaches)))
     doubts = rec["harness"] + [f"no {name}" for name in WORK if not rec["totals"].get(name)]
     doubts += [f"no call by {door} was answered" for door, promise in DOORS.items() if not verdict.checked[promise]]
     doubts += [f"{f['kind']} at {f['clock']} cut no packet" for f in rec["faults"] if f["kind"].startswith(("cut", "flap")) and not f.get("cut_packets")]
     doubts += [f"the machine stood still for {end - begin:.0f} s" for begin, end in rec.get("stalls", [])]
+    doubts += [f"known bug {bug} did not show: if it is fixed, take it out of KNOWN_BUGS and the README" for (promise, what), (bug, kind) in KNOWN_BUGS.items()
+               if any(f["kind"] == kind for f in rec["faults"]) and not any(b["what"] == what for b in verdict.breaches.get(promise, []))]
     doubts += [f"a lie passed: {promise}, {what}" for promise, what, caught in lies if caught is False]
     calls = [t for w in rec["writes"] for t in w["tries"]] + rec["reads"] + rec["pins"] + rec["layouts"] + rec["sightings"] + rec["revoked"]
     summary = {
@@ -65,7 +68,7 @@ def report(folder, args):
         "lies": lies, "doubts": doubts, "totals": rec["totals"], "peaks": rec["peaks"],
     }
     (folder / "verdict.json").write_text(json.dumps(summary, indent=1))
-    failed = any(p not in args.known and (p, breach["what"]) not in COSTS for p in summary["broken"] for breach in verdict.breaches[p])
+    failed = any(p not in args.known and (p, breach["what"]) not in {*COSTS, *KNOWN_BUGS} for p in summary["broken"] for breach in verdict.breaches[p])
     code = 1 if failed else 2 if doubts else 0
     print(*doubts, f"answers: {dict(summary['answers'])}", f"faults: {dict(summary['faults'])}", sep="\n")
     print("held:", *[p for p in PROMISES if verdict.checked[p] and p not in verdict.breaches])

@@ -147,10 +147,10 @@ class Locksmith(Client):
         return client.put_object(write) if isinstance(client, S3Job) else client.attempt(write)
 
     def revoke(self, key):
-        call = self.until_answered("RevokeKey", name=key["name"], access_key=key["access_key"])[0][-1]
+        (*_, call), reply = self.until_answered("RevokeKey", name=key["name"], access_key=key["access_key"])
         if call["code"] == "ok":
             self.run.revoked.append((key, call["t1"]))
-        return call
+        return call | {"unheard_by": (reply or {}).get("unheard_by", [])}
 
     def try_revoked(self, key, since, node=None, **more):
         self.rec["revoked"].append(call := self.read(key, "keep", node) | {"key": key["name"], "since": since, **more})

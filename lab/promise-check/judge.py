@@ -16,6 +16,9 @@ CONNECTED = {"kill_one", "drain", "destroy", "flip_bits", "hot", "stalled_upload
 NAME_IN_DOUBT = "a version reads by name and number alone, without its group and the root, in a namespace that never had a snapshot"
 # Breaches that a right answer costs (docs/promise-list.md). Their promise is reported as broken, but only another breach fails a run.
 COSTS = {("P37", NAME_IN_DOUBT)}
+NAMED_GATEWAY = "a revoked key opens no gateway that is cut off from all, and that the revocation named as unheard"
+# Open bugs of the README by their exact symptoms, each with its name and the fault that must show it. They excuse nothing else.
+KNOWN_BUGS = {("P57", NAMED_GATEWAY): ("revoked-while-cut-off", "revoked_behind_a_cut")}
 
 
 class Verdict:

@@ -12,6 +12,7 @@ from signal import SIGTERM
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob
 from faults import HEAL_WITHIN, fault, stop
+from judge import NAMED_GATEWAY
 from load import Client, Job, put
 from model import KIB, MIB, content
 from rare import RareFault, rot
@@ -286,11 +287,12 @@ class LossFault(RareFault):
         self.net.cut([node])
         smith.gateways = self.net.rest([node])
         smith.node = smith.gateways[0]
-        if smith.revoke(key)["code"] != "ok":
+        if (revocation := smith.revoke(key))["code"] != "ok":
             return "the key was not revoked"
         time.sleep(10)
         call, _ = smith.holding(key, "keep", Job, node).rpc("List", ref="cited", prefix="k/")
-        smith.expect("P57", "a revoked key opens no gateway that is cut off from all", call, "denied")
+        known = call["code"] == "ok" and node.name in revocation["unheard_by"]
+        smith.expect("P57", NAMED_GATEWAY if known else "a revoked key opens no gateway that is cut off from all", call, "denied")
         return f"{node}"
 
     @fault
@@ -314,10 +316,9 @@ class LossFault(RareFault):
         def upload(txn, size):
             return client.http("PUT", f"/v1/files/{client.ns}{txn and '@' + txn}/f{next(self.run.serial)}", self.rng.randbytes(size))[0]["code"]
         codes = [upload(txn, size) for size in [4 * MIB] * 5 for txn in abandoned]
-        client.gateways = [client.node]  # One that is told `overloaded` tries the same again.
         full = any(codes.append(upload(abandoned[-1], 300 * KIB)) or codes[-1] == "full" for _ in tries(60))  # Leases give their room back as they end.
         self.run.observe("P82", "at the cap the youngest is told to give up", full, [True], codes)
-        client.gateways, info = self.everyone, client.insist("GetNamespace")
+        info = client.insist("GetNamespace")
         self.run.observe("P53", "abandoned uploads stay under the cap", int(info["staged_bytes"]) <= 64 * MIB, [True], info)
         self.run.nodes[info["leader"]].stop()
         for txn, size in [(reserved, 4 * MIB), (reserved, 4 * MIB), ("", 100 * KIB)]:

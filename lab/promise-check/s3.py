@@ -168,6 +168,8 @@ class S3Job(Job):
         if not {got := self.bytes_of(path), codes[-1], seen[0]} & NO_ANSWER:
             right = got == (later if seen[0] else made if codes[-1] == "ok" else "not_found")
             self.run.observe(promise, "a repeated S3 write is applied once, and undoes no other", right, [True], [path, codes, seen, str(got[:40])])
+        if seen[0] and codes[-1] not in NO_ANSWER:
+            self.run.observe(promise, "the repeat of an S3 write that was seen to be applied succeeds", codes[-1], ["ok"], [path, codes, seen])
         return codes
 
     def repeater(self):
