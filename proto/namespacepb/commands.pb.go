@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -263,6 +263,7 @@ type Command struct {
 	//	*Command_Checked
 	//	*Command_Raised
 	//	*Command_Relieve
+	//	*Command_Vouch
 	//	*Command_Batch
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -516,6 +517,15 @@ func (x *Command) GetRelieve() *Relieve {
 	return nil
 }
 
+func (x *Command) GetVouch() *Vouch {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBatch() *Batch {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Batch); ok {
@@ -615,6 +625,10 @@ type Command_Relieve struct {
 	Relieve *Relieve `protobuf:"bytes,145,opt,name=relieve,proto3,oneof"`
 }
 
+type Command_Vouch struct {
+	Vouch *Vouch `protobuf:"bytes,165,opt,name=vouch,proto3,oneof"`
+}
+
 type Command_Batch struct {
 	// Each of its commands has an ID of its own.
 	Batch *Batch `protobuf:"bytes,31,opt,name=batch,proto3,oneof"`
@@ -661,6 +675,8 @@ func (*Command_Checked) isCommand_Op() {}
 func (*Command_Raised) isCommand_Op() {}
 
 func (*Command_Relieve) isCommand_Op() {}
+
+func (*Command_Vouch) isCommand_Op() {}
 
 func (*Command_Batch) isCommand_Op() {}
 
@@ -970,7 +986,11 @@ type CommitTransaction struct {
 	Options     *varvepb.CommitOptions `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
 	OnConflict  string                 `protobuf:"bytes,3,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
 	// As for a Commit.
-	Unconfirmed   *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// If it has to wait its turn, it is published only on a Vouch that follows its check. Entries of format 2.10 lack this.
+	AskAgain bool `protobuf:"varint,165,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	// It names more than its gateway could have the stores read. It gets its turn only on a Vouch that they have.
+	Unread        bool `protobuf:"varint,166,opt,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1053,82 @@ func (x *CommitTransaction) GetUnconfirmed() *varvepb.Error {
 	return nil
 }
 
+func (x *CommitTransaction) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
+	}
+	return false
+}
+
+func (x *CommitTransaction) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
+}
+
+// Vouch brings the stores' answer to the question that a waiting commit has had since some entry. It does nothing if that is no longer open.
+type Vouch struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Lease      uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	AskedIndex uint64                 `protobuf:"varint,2,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
+	// Ends the commit.
+	Unconfirmed   *varvepb.Error `protobuf:"bytes,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Vouch) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Vouch) GetAskedIndex() uint64 {
+	if x != nil {
+		return x.AskedIndex
+	}
+	return 0
+}
+
+func (x *Vouch) GetUnconfirmed() *varvepb.Error {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
 type Renew struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -1042,7 +1138,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1150,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1163,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Renew) GetTransaction() string {
@@ -1088,7 +1184,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_namespacepb_commands_proto_msgTypes[7]
+	mi := &file_namespacepb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1196,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[7]
+	mi := &file_namespacepb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1209,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Abort) GetTransaction() string {
@@ -1139,7 +1235,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_namespacepb_commands_proto_msgTypes[8]
+	mi := &file_namespacepb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1247,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[8]
+	mi := &file_namespacepb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1260,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 // Swap moves blocks to new packs, which pass the gate (rule 6). A block moves only if it still lies
@@ -1180,7 +1276,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_namespacepb_commands_proto_msgTypes[9]
+	mi := &file_namespacepb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1288,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[9]
+	mi := &file_namespacepb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1301,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Swap) GetPacks() []*blockpb.Pack {
@@ -1233,7 +1329,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_namespacepb_commands_proto_msgTypes[10]
+	mi := &file_namespacepb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1341,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[10]
+	mi := &file_namespacepb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1354,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Repair) GetReplacements() []*Replacement {
@@ -1281,7 +1377,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_namespacepb_commands_proto_msgTypes[11]
+	mi := &file_namespacepb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1389,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[11]
+	mi := &file_namespacepb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1402,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replacement) GetPack() *blockpb.PackId {
@@ -1341,7 +1437,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_namespacepb_commands_proto_msgTypes[12]
+	mi := &file_namespacepb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1449,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[12]
+	mi := &file_namespacepb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1462,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetNames() []byte {
@@ -1386,7 +1482,7 @@ type Mended struct {
 
 func (x *Mended) Reset() {
 	*x = Mended{}
-	mi := &file_namespacepb_commands_proto_msgTypes[13]
+	mi := &file_namespacepb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1494,7 @@ func (x *Mended) String() string {
 func (*Mended) ProtoMessage() {}
 
 func (x *Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[13]
+	mi := &file_namespacepb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1507,7 @@ func (x *Mended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mended.ProtoReflect.Descriptor instead.
 func (*Mended) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mended) GetTroubleIndex() uint64 {
@@ -1431,7 +1527,7 @@ type Raised struct {
 
 func (x *Raised) Reset() {
 	*x = Raised{}
-	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1539,7 @@ func (x *Raised) String() string {
 func (*Raised) ProtoMessage() {}
 
 func (x *Raised) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1552,7 @@ func (x *Raised) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raised.ProtoReflect.Descriptor instead.
 func (*Raised) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Raised) GetRaisedIndex() uint64 {
@@ -1477,7 +1573,7 @@ type Relieve struct {
 
 func (x *Relieve) Reset() {
 	*x = Relieve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1585,7 @@ func (x *Relieve) String() string {
 func (*Relieve) ProtoMessage() {}
 
 func (x *Relieve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1598,7 @@ func (x *Relieve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relieve.ProtoReflect.Descriptor instead.
 func (*Relieve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Relieve) GetKeys() [][]byte {
@@ -1523,7 +1619,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1631,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1644,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checked) GetStores() []*Inventory {
@@ -1578,7 +1674,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1686,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1699,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetChange() *varvepb.Change {
@@ -1663,7 +1759,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1771,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1784,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 type CreateSnapshot struct {
@@ -1701,7 +1797,7 @@ type CreateSnapshot struct {
 
 func (x *CreateSnapshot) Reset() {
 	*x = CreateSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1809,7 @@ func (x *CreateSnapshot) String() string {
 func (*CreateSnapshot) ProtoMessage() {}
 
 func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1822,7 @@ func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshot.ProtoReflect.Descriptor instead.
 func (*CreateSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateSnapshot) GetName() string {
@@ -1752,7 +1848,7 @@ type DeleteSnapshot struct {
 
 func (x *DeleteSnapshot) Reset() {
 	*x = DeleteSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1860,7 @@ func (x *DeleteSnapshot) String() string {
 func (*DeleteSnapshot) ProtoMessage() {}
 
 func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1873,7 @@ func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshot.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteSnapshot) GetName() string {
@@ -1809,7 +1905,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1917,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1930,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reserve) GetLease() uint64 {
@@ -1904,7 +2000,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2012,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2025,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EndLease) GetLease() uint64 {
@@ -1958,7 +2054,7 @@ type TellStores struct {
 
 func (x *TellStores) Reset() {
 	*x = TellStores{}
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2066,7 @@ func (x *TellStores) String() string {
 func (*TellStores) ProtoMessage() {}
 
 func (x *TellStores) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2079,7 @@ func (x *TellStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellStores.ProtoReflect.Descriptor instead.
 func (*TellStores) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TellStores) GetSince() uint64 {
@@ -2016,7 +2112,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2124,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2137,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Seal) GetIfEmpty() bool {
@@ -2083,7 +2179,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2191,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2204,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2214,7 +2310,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2322,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2335,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Refusal) GetPack() uint32 {
@@ -2289,7 +2385,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2397,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2410,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Query) GetRef() string {
@@ -2650,7 +2746,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2758,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2771,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -2721,7 +2817,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2829,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2842,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -2796,7 +2892,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2904,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2917,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Locate) GetPath() string {
@@ -2887,7 +2983,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2995,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3008,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *List) GetPrefix() string {
@@ -2968,7 +3064,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3076,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3089,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Log) GetPath() string {
@@ -3029,7 +3125,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3137,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3150,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -3095,7 +3191,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3203,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3216,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Find) GetProtection() string {
@@ -3156,7 +3252,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3264,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3277,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -3253,7 +3349,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3361,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3374,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -3353,7 +3449,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3461,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3474,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -3399,7 +3495,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3507,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3520,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -3457,7 +3553,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3565,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3578,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -3548,7 +3644,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3656,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3669,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -3614,7 +3710,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3722,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3735,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -3674,7 +3770,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3782,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3795,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -3763,7 +3859,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3871,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3884,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -3854,7 +3950,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3962,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +3975,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -3920,7 +4016,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4028,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4041,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -3999,7 +4095,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4107,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4120,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -4083,7 +4179,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4191,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4204,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -4167,7 +4263,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4275,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4288,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -4231,7 +4327,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4339,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4352,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -4305,7 +4401,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4413,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4426,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -4355,7 +4451,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4463,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4476,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 type ListSnapshots struct {
@@ -4392,7 +4488,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4500,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4513,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -4442,7 +4538,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4454,7 +4550,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4467,7 +4563,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -4538,7 +4634,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4550,7 +4646,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4563,7 +4659,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -4792,7 +4888,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +4900,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +4913,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -4928,7 +5024,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4940,7 +5036,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4953,7 +5049,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -5107,7 +5203,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5215,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5132,7 +5228,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -5162,7 +5258,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5270,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5283,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -5224,8 +5320,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
 	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12#\n" +
-	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\"\xf1\n" +
-	"\n" +
+	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\"\xa2\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5252,7 +5347,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06mended\x18\x13 \x01(\v2\x17.varve.namespace.MendedH\x00R\x06mended\x124\n" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
-	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12.\n" +
+	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
+	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
 	"\x02op\"\x94\x03\n" +
 	"\x06Commit\x121\n" +
@@ -5283,13 +5379,20 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
 	"\x06branch\x18\x11 \x01(\tR\x06branch\x12*\n" +
-	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\"\xbc\x01\n" +
+	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\"\xf3\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
 	"\von_conflict\x18\x03 \x01(\tR\n" +
 	"onConflict\x121\n" +
-	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
+	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1c\n" +
+	"\task_again\x18\xa5\x01 \x01(\bR\baskAgain\x12\x17\n" +
+	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\"q\n" +
+	"\x05Vouch\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1f\n" +
+	"\vasked_index\x18\x02 \x01(\x04R\n" +
+	"askedIndex\x121\n" +
+	"\vunconfirmed\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
 	"\x05Renew\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"F\n" +
 	"\x05Abort\x12 \n" +
@@ -5668,7 +5771,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -5678,240 +5781,243 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Batch)(nil),                            // 5: varve.namespace.Batch
 	(*Begin)(nil),                            // 6: varve.namespace.Begin
 	(*CommitTransaction)(nil),                // 7: varve.namespace.CommitTransaction
-	(*Renew)(nil),                            // 8: varve.namespace.Renew
-	(*Abort)(nil),                            // 9: varve.namespace.Abort
-	(*Advance)(nil),                          // 10: varve.namespace.Advance
-	(*Swap)(nil),                             // 11: varve.namespace.Swap
-	(*Repair)(nil),                           // 12: varve.namespace.Repair
-	(*Replacement)(nil),                      // 13: varve.namespace.Replacement
-	(*Report)(nil),                           // 14: varve.namespace.Report
-	(*Mended)(nil),                           // 15: varve.namespace.Mended
-	(*Raised)(nil),                           // 16: varve.namespace.Raised
-	(*Relieve)(nil),                          // 17: varve.namespace.Relieve
-	(*Checked)(nil),                          // 18: varve.namespace.Checked
-	(*Change)(nil),                           // 19: varve.namespace.Change
-	(*Settle)(nil),                           // 20: varve.namespace.Settle
-	(*CreateSnapshot)(nil),                   // 21: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 22: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 23: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 24: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 25: varve.namespace.TellStores
-	(*Seal)(nil),                             // 26: varve.namespace.Seal
-	(*Result)(nil),                           // 27: varve.namespace.Result
-	(*Refusal)(nil),                          // 28: varve.namespace.Refusal
-	(*Query)(nil),                            // 29: varve.namespace.Query
-	(*ListHeld)(nil),                         // 30: varve.namespace.ListHeld
-	(*Held)(nil),                             // 31: varve.namespace.Held
-	(*Locate)(nil),                           // 32: varve.namespace.Locate
-	(*List)(nil),                             // 33: varve.namespace.List
-	(*Log)(nil),                              // 34: varve.namespace.Log
-	(*Diff)(nil),                             // 35: varve.namespace.Diff
-	(*Find)(nil),                             // 36: varve.namespace.Find
-	(*ListReferences)(nil),                   // 37: varve.namespace.ListReferences
-	(*References)(nil),                       // 38: varve.namespace.References
-	(*ListTransactions)(nil),                 // 39: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 40: varve.namespace.Judge
-	(*Survey)(nil),                           // 41: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 42: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 43: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 44: varve.namespace.Weak
-	(*Recodable)(nil),                        // 45: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 46: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 47: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 48: varve.namespace.Inspection
-	(*Need)(nil),                             // 49: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 50: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 51: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 52: varve.namespace.Inventories
-	(*Describe)(nil),                         // 53: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 54: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 55: varve.namespace.Census
-	(*Answer)(nil),                           // 56: varve.namespace.Answer
-	(*Located)(nil),                          // 57: varve.namespace.Located
-	(*Counted)(nil),                          // 58: varve.namespace.Counted
-	(*FindCall)(nil),                         // 59: varve.namespace.FindCall
-	(*Fallbacks_Found)(nil),                  // 60: varve.namespace.Fallbacks.Found
-	nil,                                      // 61: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 62: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 63: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 64: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 65: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 66: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 67: varve.v1.Error
-	(*Attempt)(nil),                          // 68: varve.namespace.Attempt
-	(Transaction_Kind)(0),                    // 69: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 70: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 71: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 72: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 73: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 74: varve.block.Block
-	(*Object)(nil),                           // 75: varve.namespace.Object
-	(Reuse)(0),                               // 76: varve.namespace.Reuse
-	(*Store)(nil),                            // 77: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 78: varve.v1.Outcome
-	(*Lease)(nil),                            // 79: varve.namespace.Lease
-	(*Header)(nil),                           // 80: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 81: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 82: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 83: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 84: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 85: varve.namespace.ListUploads
-	(Detail)(0),                              // 86: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 87: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 88: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 89: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 90: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 91: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 92: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 93: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 94: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 95: varve.namespace.Listing
-	(*Key)(nil),                              // 96: varve.namespace.Key
-	(*varvepb.File)(nil),                     // 97: varve.v1.File
+	(*Vouch)(nil),                            // 8: varve.namespace.Vouch
+	(*Renew)(nil),                            // 9: varve.namespace.Renew
+	(*Abort)(nil),                            // 10: varve.namespace.Abort
+	(*Advance)(nil),                          // 11: varve.namespace.Advance
+	(*Swap)(nil),                             // 12: varve.namespace.Swap
+	(*Repair)(nil),                           // 13: varve.namespace.Repair
+	(*Replacement)(nil),                      // 14: varve.namespace.Replacement
+	(*Report)(nil),                           // 15: varve.namespace.Report
+	(*Mended)(nil),                           // 16: varve.namespace.Mended
+	(*Raised)(nil),                           // 17: varve.namespace.Raised
+	(*Relieve)(nil),                          // 18: varve.namespace.Relieve
+	(*Checked)(nil),                          // 19: varve.namespace.Checked
+	(*Change)(nil),                           // 20: varve.namespace.Change
+	(*Settle)(nil),                           // 21: varve.namespace.Settle
+	(*CreateSnapshot)(nil),                   // 22: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 23: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 24: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 25: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 26: varve.namespace.TellStores
+	(*Seal)(nil),                             // 27: varve.namespace.Seal
+	(*Result)(nil),                           // 28: varve.namespace.Result
+	(*Refusal)(nil),                          // 29: varve.namespace.Refusal
+	(*Query)(nil),                            // 30: varve.namespace.Query
+	(*ListHeld)(nil),                         // 31: varve.namespace.ListHeld
+	(*Held)(nil),                             // 32: varve.namespace.Held
+	(*Locate)(nil),                           // 33: varve.namespace.Locate
+	(*List)(nil),                             // 34: varve.namespace.List
+	(*Log)(nil),                              // 35: varve.namespace.Log
+	(*Diff)(nil),                             // 36: varve.namespace.Diff
+	(*Find)(nil),                             // 37: varve.namespace.Find
+	(*ListReferences)(nil),                   // 38: varve.namespace.ListReferences
+	(*References)(nil),                       // 39: varve.namespace.References
+	(*ListTransactions)(nil),                 // 40: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 41: varve.namespace.Judge
+	(*Survey)(nil),                           // 42: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 43: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 44: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 45: varve.namespace.Weak
+	(*Recodable)(nil),                        // 46: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 47: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 48: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 49: varve.namespace.Inspection
+	(*Need)(nil),                             // 50: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 51: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 52: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 53: varve.namespace.Inventories
+	(*Describe)(nil),                         // 54: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 55: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 56: varve.namespace.Census
+	(*Answer)(nil),                           // 57: varve.namespace.Answer
+	(*Located)(nil),                          // 58: varve.namespace.Located
+	(*Counted)(nil),                          // 59: varve.namespace.Counted
+	(*FindCall)(nil),                         // 60: varve.namespace.FindCall
+	(*Fallbacks_Found)(nil),                  // 61: varve.namespace.Fallbacks.Found
+	nil,                                      // 62: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 63: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 64: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 65: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 66: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 67: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 68: varve.v1.Error
+	(*Attempt)(nil),                          // 69: varve.namespace.Attempt
+	(Transaction_Kind)(0),                    // 70: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 71: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 72: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 73: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 74: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 75: varve.block.Block
+	(*Object)(nil),                           // 76: varve.namespace.Object
+	(Reuse)(0),                               // 77: varve.namespace.Reuse
+	(*Store)(nil),                            // 78: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 79: varve.v1.Outcome
+	(*Lease)(nil),                            // 80: varve.namespace.Lease
+	(*Header)(nil),                           // 81: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 82: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 83: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 84: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 85: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 86: varve.namespace.ListUploads
+	(Detail)(0),                              // 87: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 88: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 89: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 90: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 91: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 92: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 93: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 94: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 95: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 96: varve.namespace.Listing
+	(*Key)(nil),                              // 97: varve.namespace.Key
+	(*varvepb.File)(nil),                     // 98: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	63,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	23,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	24,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	64,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	24,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	25,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
 	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	20,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	21,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	22,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	64,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	21,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	22,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	23,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	65,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	9,   // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	23,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	24,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	25,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	26,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	8,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	10,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	11,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	12,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	14,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	15,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	18,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	16,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	17,  // 23: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
-	5,   // 24: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	19,  // 25: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	65,  // 26: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	66,  // 27: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	67,  // 28: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	68,  // 29: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	65,  // 30: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 31: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	69,  // 32: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	70,  // 33: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	66,  // 34: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	67,  // 35: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	65,  // 36: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	71,  // 37: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	13,  // 38: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	71,  // 39: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	72,  // 40: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	72,  // 41: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	51,  // 42: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	73,  // 43: varve.namespace.Change.change:type_name -> varve.v1.Change
-	74,  // 44: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	75,  // 45: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	76,  // 46: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	77,  // 47: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	67,  // 48: varve.namespace.Result.error:type_name -> varve.v1.Error
-	78,  // 49: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	28,  // 50: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	27,  // 51: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	79,  // 52: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	80,  // 53: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	27,  // 54: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	81,  // 55: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	32,  // 56: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	33,  // 57: varve.namespace.Query.list:type_name -> varve.namespace.List
-	53,  // 58: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	54,  // 59: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	55,  // 60: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	34,  // 61: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	35,  // 62: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	36,  // 63: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	39,  // 64: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	40,  // 65: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	41,  // 66: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	47,  // 67: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	50,  // 68: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	82,  // 69: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	83,  // 70: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	84,  // 71: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	85,  // 72: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	30,  // 73: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	37,  // 74: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	59,  // 75: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	65,  // 76: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	42,  // 77: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	86,  // 78: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	74,  // 79: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 80: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	19,  // 81: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	63,  // 82: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	71,  // 83: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	65,  // 84: varve.namespace.References.packs:type_name -> varve.block.Pack
-	19,  // 85: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	71,  // 86: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	71,  // 87: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	45,  // 88: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	43,  // 89: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	60,  // 90: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	65,  // 91: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	64,  // 92: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	71,  // 93: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	81,  // 94: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	43,  // 95: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	64,  // 96: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	71,  // 97: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	71,  // 98: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	64,  // 99: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	49,  // 100: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	61,  // 101: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	65,  // 102: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	62,  // 103: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	51,  // 104: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	77,  // 105: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	67,  // 106: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	57,  // 107: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	87,  // 108: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	88,  // 109: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	89,  // 110: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	58,  // 111: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	90,  // 112: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	91,  // 113: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	92,  // 114: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 115: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	42,  // 116: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	93,  // 117: varve.namespace.Answer.places:type_name -> varve.block.Place
-	48,  // 118: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	52,  // 119: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	94,  // 120: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	46,  // 121: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	95,  // 122: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	44,  // 123: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	31,  // 124: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	38,  // 125: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	96,  // 126: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	97,  // 127: varve.namespace.Located.file:type_name -> varve.v1.File
-	93,  // 128: varve.namespace.Located.places:type_name -> varve.block.Place
-	75,  // 129: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	74,  // 130: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	93,  // 131: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	81,  // 132: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	64,  // 133: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	81,  // 134: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	68,  // 135: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	93,  // 136: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	137, // [137:137] is the sub-list for method output_type
-	137, // [137:137] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	10,  // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	24,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	25,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	26,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	27,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	9,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	11,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	12,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	13,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	15,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	16,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	19,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	17,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	18,  // 23: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
+	8,   // 24: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
+	5,   // 25: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	20,  // 26: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	66,  // 27: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	67,  // 28: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	68,  // 29: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	69,  // 30: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	66,  // 31: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 32: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	70,  // 33: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	71,  // 34: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	67,  // 35: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	68,  // 36: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	68,  // 37: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	66,  // 38: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	72,  // 39: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	14,  // 40: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	72,  // 41: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	73,  // 42: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	73,  // 43: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	52,  // 44: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	74,  // 45: varve.namespace.Change.change:type_name -> varve.v1.Change
+	75,  // 46: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	76,  // 47: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	77,  // 48: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	78,  // 49: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	68,  // 50: varve.namespace.Result.error:type_name -> varve.v1.Error
+	79,  // 51: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	29,  // 52: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	28,  // 53: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	80,  // 54: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	81,  // 55: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	28,  // 56: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	82,  // 57: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	33,  // 58: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	34,  // 59: varve.namespace.Query.list:type_name -> varve.namespace.List
+	54,  // 60: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	55,  // 61: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	56,  // 62: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	35,  // 63: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	36,  // 64: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	37,  // 65: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	40,  // 66: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	41,  // 67: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	42,  // 68: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	48,  // 69: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	51,  // 70: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	83,  // 71: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	84,  // 72: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	85,  // 73: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	86,  // 74: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	31,  // 75: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	38,  // 76: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	60,  // 77: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	66,  // 78: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	43,  // 79: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	87,  // 80: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	75,  // 81: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 82: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 83: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	64,  // 84: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	72,  // 85: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	66,  // 86: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 87: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	72,  // 88: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	72,  // 89: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	46,  // 90: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	44,  // 91: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	61,  // 92: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	66,  // 93: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	65,  // 94: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	72,  // 95: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	82,  // 96: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	44,  // 97: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	65,  // 98: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	72,  // 99: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	72,  // 100: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	65,  // 101: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	50,  // 102: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	62,  // 103: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	66,  // 104: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	63,  // 105: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	52,  // 106: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	78,  // 107: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	68,  // 108: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	58,  // 109: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	88,  // 110: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	89,  // 111: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	90,  // 112: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	59,  // 113: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	91,  // 114: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	92,  // 115: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	93,  // 116: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 117: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	43,  // 118: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	94,  // 119: varve.namespace.Answer.places:type_name -> varve.block.Place
+	49,  // 120: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	53,  // 121: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	95,  // 122: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	47,  // 123: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	96,  // 124: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	45,  // 125: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	32,  // 126: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	39,  // 127: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	97,  // 128: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	98,  // 129: varve.namespace.Located.file:type_name -> varve.v1.File
+	94,  // 130: varve.namespace.Located.places:type_name -> varve.block.Place
+	76,  // 131: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	75,  // 132: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	94,  // 133: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	82,  // 134: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	65,  // 135: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	82,  // 136: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	69,  // 137: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	94,  // 138: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	139, // [139:139] is the sub-list for method output_type
+	139, // [139:139] is the sub-list for method input_type
+	139, // [139:139] is the sub-list for extension type_name
+	139, // [139:139] is the sub-list for extension extendee
+	0,   // [0:139] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -5943,10 +6049,11 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Checked)(nil),
 		(*Command_Raised)(nil),
 		(*Command_Relieve)(nil),
+		(*Command_Vouch)(nil),
 		(*Command_Batch)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[22].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[27].OneofWrappers = []any{
+	file_namespacepb_commands_proto_msgTypes[23].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[28].OneofWrappers = []any{
 		(*Query_Locate)(nil),
 		(*Query_List)(nil),
 		(*Query_Describe)(nil),
@@ -5968,15 +6075,15 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListReferences)(nil),
 		(*Query_FindCall)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[39].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[56].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[40].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
