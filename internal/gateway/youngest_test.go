@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"log/slog"
 	"testing"
 	"time"
@@ -89,4 +90,16 @@ func TestTheYoungestFailsAlsoWhenItsWritesMayShareALease(t *testing.T) {
 	must(t, err)
 	must(t, r.write(only, 12*mib))
 	r.eventually("it is told to give up", func() bool { return errs.Is(r.write(only, 150<<10), errs.Full) })
+}
+
+func TestTheYoungestFailsAlsoWhenItsUploadHasNoKnownSize(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &varvepb.Settings{MaxStagedBytes: new(uint64(32 * mib)), BlockSize: new(uint32(mib))}, 0)
+	only, err := r.transaction(0)
+	must(t, err)
+	must(t, r.write(only, 20*mib))
+	p, err := r.Begin(t.Context(), Destination{Namespace: tiles, Transaction: only}, UnknownSize)
+	must(t, err)
+	defer p.Close()
+	r.wantCode("a stream that fills the cap", p.Add(putOf("stream"), Whole{bytes.NewReader(random(15 * mib))}), errs.Full)
 }

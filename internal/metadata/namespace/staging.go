@@ -88,6 +88,10 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	}
 	room := less(limit, now.bytes)
 	if extra = less(extra, now.unused[lease.ForTransaction]); extra > room {
+		if t := s.leases.open[lease.ForTransaction]; t != nil {
+			// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
+			extra += less(stagedBytes(lease), less(t.Transaction.GetReservedBytes(), stagedBytes(t)))
+		}
 		return 0, 0, now.refuse(extra, limit, lease.ForTransaction)
 	}
 	budgetBytes = max(lease.BudgetBytes, r.GetNeedBytes()+min(r.GetSpareBytes(), (room-extra)/spareShare))
