@@ -5,9 +5,12 @@
 **Why it stays.** To that gateway the root is down, and a key that it knows must then work (P60). It hears the same in both cases, so one of the two must give. P61 promises the revocation only to gateways that can reach the root.
 Nor can the revocation wait to take effect: it is most needed when something is wrong.
 
+Leases on keys would keep P57 and break P60. To refuse only when no other node answers would not do either: a cut can take two nodes, and one replica alone must serve its snapshots (P37).
+To withhold the `ok` until every gateway has heard would stop no call, and would fail every revocation while one node is dead.
+
 **What was done.** The answer now tells the truth. The gateway that revokes sends its map to every other, and `unheard_by` names those that have not taken it within 2 s. `key rm` prints them, so that they can be stopped.
 All the others refuse the key from the moment of the answer, where they had 10 s. A change of rights gives no such list.
 
-**Test.** `TestARevocationNamesTheGatewaysThatHaveNotHeardOfIt`, which marks the rest as an expected failure.
+**Test.** `TestARevocationNamesTheGatewaysThatHaveNotHeardOfIt`, which marks the rest as an expected failure. `revoked_behind_a_cut` of `make promise-check` reports it by name, and excuses only a gateway that the answer named.
 
 **Cost.** A revocation calls every gateway, and takes 2 s while one is down. Its reply has one new field.
