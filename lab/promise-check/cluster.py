@@ -189,12 +189,12 @@ def describe(varve, folder, size, flags, ends):
 class Network:
     """Cuts links between nodes, in this network namespace alone. Clients always reach every node.
 
-    A connection is marked as it is dialled, so this must be made before any node starts.
+    A connection is marked by every packet of its dialler's, so that one which the kernel has lost track of escapes no cut. Make this before any node starts.
     """
 
     def __init__(self, nodes, twin):
-        self.nodes = nodes
-        marks = "\n".join(f"tcp flags syn / syn,ack meta skgid {node.group} ct mark set {node.group}" for node in [*nodes, twin])
+        self.nodes, ports = nodes, ",".join(str(node.port) for node in [*nodes, twin])
+        marks = "\n".join(f"tcp dport {{{ports}}} meta skgid {node.group} ct mark set {node.group}" for node in [*nodes, twin])
         self.nft(f"""table ip varve {{
             chain dial {{ type filter hook output priority 0; tcp flags syn / syn,ack ct mark set 0\n{marks}\n}}
             chain cut {{ type filter hook input priority 0; }}
