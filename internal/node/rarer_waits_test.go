@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
@@ -76,4 +77,39 @@ func TestTheRootWaitsForAVoterThatIsBackEmptyAtANewAddress(t *testing.T) {
 	o.stopSeen(moved.Name)
 	o.run(empty)
 	o.commit(o.voters[1])
+}
+
+// This is what the wait above is for. Only one disk goes back, and none is lost.
+func TestASecondMachineWithAnAbsentVotersNameLetsNoRollbackLoseACommit(t *testing.T) {
+	o := newOutage(t, "abc")
+	holder, old, away := o.voters[0], o.voters[1], o.voters[2]
+	behind := o.end(true, away)[0]
+	o.commit(holder)
+	image := o.image(old)
+	o.commit(holder)
+	disk := o.end(true, holder, old)[0]
+	second := disk
+	second.FS, second.Advertise, second.Join = disktest.New(), "elsewhere:1", []string{away + ":1"}
+	o.run(second, image, behind)
+	o.expectNoAnswer(away)
+	o.expectNoAnswer(away)
+	o.stopSeen(holder)
+	o.run(disk)
+	o.commit(away)
+}
+
+func TestAStrangerAtAMembersAddressNeitherJoinsNorFounds(t *testing.T) {
+	s := newSite(t)
+	nodes := s.found("abc")
+	must(t, nodes[2].stop())
+	s.awaitSettled(nodes[:2])
+	config := blank("stranger", "c")
+	config.Advertise = nodes[2].Advertise
+	stranger := s.start(config)
+	s.expectInit(stranger, errs.Conflict)
+	for until := time.Now().Add(2 * downAfter); time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
+		if standing := s.greet(stranger, ""); standing.GetClusterId() != "" {
+			t.Fatalf("it is a member: %v", standing)
+		}
+	}
 }
