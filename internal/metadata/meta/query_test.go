@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -61,9 +62,16 @@ func (d door) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
+// emptyPools takes two collections. Pebble's writer of tables pools its channels, and to use one outside the bubble that made it is fatal.
+func emptyPools() {
+	runtime.GC()
+	runtime.GC()
+}
+
 func withTrio(t *testing.T, test func(g *trio)) { withPreparedTrio(t, func(*trio) {}, test) }
 
 func withPreparedTrio(t *testing.T, prepare, test func(g *trio)) {
+	defer emptyPools()
 	synctest.Test(t, func(t *testing.T) {
 		g := &trio{t: t, ns: &clusterpb.Namespace{Id: 7, Name: "tiles"}}
 		prepare(g)

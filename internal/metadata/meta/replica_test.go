@@ -20,6 +20,7 @@ type clocks struct {
 }
 
 func withClocks(t *testing.T, test func(c clocks, a, b *replica)) {
+	defer emptyPools()
 	synctest.Test(t, func(t *testing.T) {
 		db, err := tables.Open(tables.Options{FS: vfs.NewMem(), Dir: "tables"})
 		if err != nil {
