@@ -9,3 +9,6 @@
 **Test.** `TestCommitsThatOverlapHaveTheirTimesInTheOrderOfTheirVersions` in `internal/gateway`. Without the fix 14 of its 480 versions were out of order, by up to 40 ms.
 
 **Cost.** One namespace's entries are decoded one after another, no longer side by side. That is a tenth of the work of applying them, which is serial too. It was not measured. No format changes.
+
+**Still open.** Versions that a leader stamped while its clock was ahead mislead the halving, also for moments at which the clock was right again. After a jump of 2 hours and back, a date named a version over 100 too old.
+`TestADateNamesTheLastVersionByThenThoughAClockWasAheadBefore` is expected to fail. No fix was tried.
