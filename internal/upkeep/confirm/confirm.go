@@ -64,7 +64,12 @@ func (a Asker) Present(ctx context.Context, ns *clusterpb.Namespace, asked *pb.L
 
 // Sound has the stores read all of some references, however long that takes.
 func (a Asker) Sound(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
-	w := &walk{Asker: a, ns: ns, read: map[packKey]bool{}, choose: func(*pb.References) int { return math.MaxInt }}
+	return a.soundBeyond(ctx, ns, asked, map[packKey]bool{})
+}
+
+// soundBeyond is Sound for the packs that have not been read, which it adds to those that have.
+func (a Asker) soundBeyond(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, read map[packKey]bool) (*errs.Error, error) {
+	w := &walk{Asker: a, ns: ns, read: read, choose: func(*pb.References) int { return math.MaxInt }}
 	return w.all(ctx, asked.CloneVT())
 }
 

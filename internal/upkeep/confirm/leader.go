@@ -33,16 +33,22 @@ type Leader struct {
 	running sync.WaitGroup
 
 	mu sync.Mutex
-	// readUntil says for how long the last read-back of a commit holds.
-	readUntil map[commit]time.Time
+	// readBacks has the last of each commit.
+	readBacks map[commit]readBack
 }
 
 type commit struct{ group, lease uint64 }
 
+// readBack says which packs were read, and for how long that holds.
+type readBack struct {
+	packs map[packKey]bool
+	until time.Time
+}
+
 // Start returns a Leader that works until it is closed.
 func Start(net *transport.Net, cache *cluster.Cache, client *meta.Client, server *meta.Server) *Leader {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Leader{asker: Asker{client, packs.NewUnhurried(net, cache), true}, maps: cache, server: server, stop: stop, readUntil: map[commit]time.Time{}}
+	l := &Leader{asker: Asker{client, packs.NewUnhurried(net, cache), true}, maps: cache, server: server, stop: stop, readBacks: map[commit]readBack{}}
 	l.running.Go(func() { l.run(ctx) })
 	return l
 }
@@ -77,6 +83,7 @@ func (l *Leader) run(ctx context.Context) {
 			return
 		case <-l.server.Asked():
 		case <-ticker.C:
+			l.forgetOldReads()
 		}
 	}
 }
@@ -110,15 +117,23 @@ func (l *Leader) answer(ctx context.Context, q meta.Question) {
 func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q meta.Question) (vouch *pb.Vouch, err error) {
 	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
 	intents, began := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction}, time.Now()
-	if q.Unread || !l.lastReadHolds(q) {
-		if vouch.Unconfirmed, err = l.asker.Sound(ctx, ns, intents); q.Ours && vouch.Unconfirmed == nil && err == nil {
-			vouch.Unconfirmed, err = l.asker.Sound(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction})
+	read := l.lastRead(q)
+	if q.Unread || read == nil {
+		read = map[packKey]bool{}
+		if vouch.Unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, read); q.Ours && vouch.Unconfirmed == nil && err == nil {
+			vouch.Unconfirmed, err = l.asker.soundBeyond(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction}, read)
 		}
 		if vouch.Unconfirmed != nil || err != nil || ctx.Err() != nil {
 			return vouch, err
 		}
-		if l.noteRead(q, time.Since(began)); q.Unread || time.Since(began) < retryPause {
+		if l.noteRead(q, read, time.Since(began)); q.Unread || time.Since(began) < retryPause {
 			return vouch, nil
+		}
+	}
+	// A file that was as it should be has not been read, and must be now if another commit has overwritten it since.
+	if q.Restores {
+		if vouch.Unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, maps.Clone(read)); vouch.Unconfirmed != nil || err != nil {
+			return vouch, err
 		}
 	}
 	vouch.Unconfirmed, err = l.asker.Present(ctx, ns, intents)
@@ -126,17 +141,24 @@ func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q meta.Questi
 }
 
 // noteRead lets a read-back hold for as long as it took. Another would leave its own first bytes unread for just as long.
-func (l *Leader) noteRead(q meta.Question, took time.Duration) {
+func (l *Leader) noteRead(q meta.Question, read map[packKey]bool, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.readUntil, func(_ commit, until time.Time) bool { return time.Now().After(until) })
-	l.readUntil[commit{q.Group, q.Lease}] = time.Now().Add(max(took, leastReadLife))
+	l.readBacks[commit{q.Group, q.Lease}] = readBack{read, time.Now().Add(max(took, leastReadLife))}
 }
 
-func (l *Leader) lastReadHolds(q meta.Question) bool {
+// lastRead returns the packs of a commit's read-back, which must not be changed, or nil if none holds.
+func (l *Leader) lastRead(q meta.Question) map[packKey]bool {
+	l.forgetOldReads()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Now().Before(l.readUntil[commit{q.Group, q.Lease}])
+	return l.readBacks[commit{q.Group, q.Lease}].packs
+}
+
+func (l *Leader) forgetOldReads() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.readBacks, func(_ commit, r readBack) bool { return time.Now().After(r.until) })
 }
 
 // pause reports whether to try again.
