@@ -90,7 +90,7 @@ type Publish struct {
 	upload *upload // nil until the first put
 	spill  *held   // nil until it is needed
 	clock  *clock  // likewise
-	// leave stops renewing the client's transaction.
+	// leave stops renewing the client's transaction, and the upload that it completes.
 	leave func()
 }
 
@@ -153,6 +153,11 @@ func (p *Publish) AddLogged(added *pb.Change, content Content) (err error) {
 		return err
 	}
 	p.changes = append(p.changes, added)
+	if added.Completes {
+		// The stores may take longer to read its parts back than an upload may idle.
+		stop, leave := p.g.keepAlive(p.ctx, p.ns, added.Object.GetUpload(), func(error) {}), p.leave
+		p.leave = func() { stop(); leave() }
+	}
 	change := added.Change
 	if change.GetPut() == nil || added.Reuse != pb.Reuse_REUSE_HINT {
 		p.blocks += len(added.Blocks)

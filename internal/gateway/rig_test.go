@@ -41,6 +41,10 @@ type rig struct {
 }
 
 func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *rig {
+	return newRigOn(t, vfs.Default, settings, leaseLife)
+}
+
+func newRigOn(t *testing.T, storeFS vfs.FS, settings *varvepb.Settings, leaseLife time.Duration) *rig {
 	mesh, maps, log := transporttest.New(t, gatewayNode), cluster.NewCache(), slog.New(slog.DiscardHandler)
 	settings, err := namespace.FirstSettings(settings, stores)
 	must(t, err)
@@ -54,7 +58,7 @@ func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *
 		var role io.Closer
 		if id <= stores {
 			dirs[id] = t.TempDir()
-			s, err := store.Open(store.Config{FS: vfs.Default, Dir: dirs[id], Log: log})
+			s, err := store.Open(store.Config{FS: storeFS, Dir: dirs[id], Log: log})
 			must(t, err)
 			s.Serve(mesh.Net(id))
 			role, disks[id] = s, s

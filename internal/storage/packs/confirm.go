@@ -19,6 +19,8 @@ const (
 	// Once every pack is known to be readable, the other stores get this long to tell of what they lack, unless they seem dead.
 	stragglerPatience = 100 * time.Millisecond
 	busyStorePause    = 20 * time.Millisecond
+	// backlogPatience lets one disk read a whole block for each of the large commits that a namespace can have waiting.
+	backlogPatience = 5 * time.Minute
 	// maxVerifiedBytes bounds what one call has a store read, beyond its first shard.
 	maxVerifiedBytes = 8 << 20
 )
@@ -57,13 +59,25 @@ func (p *Packs) ConfirmReceipts(ctx context.Context, namespace uint64, packs []*
 // ConfirmReadable asks the stores about some packs, and waits for no more of them than it takes to read each. They also read
 // all their shards of the first packs, until those add up to readBytes.
 func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
+	return p.confirmReadable(ctx, namespace, packs, readBytes, 0)
+}
+
+// AwaitReadable is ConfirmReadable for a caller who can wait for stores that are alive and busy. A store goes on with a question
+// that has been given up, so many large commits that gave up together, and began again, would keep each other from ever ending.
+func (p *Packs) AwaitReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
+	return p.confirmReadable(ctx, namespace, packs, readBytes, backlogPatience)
+}
+
+func (p *Packs) confirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int, forLiving time.Duration) []Standing {
 	spans, bytes := make([]*storepb.Span, len(packs)), 0
 	for i, pack := range packs {
 		if spans[i] = (&storepb.Span{}); bytes < readBytes {
 			spans[i].Length, bytes = uint32(block.ShardBytes(pack.Scheme, int(pack.Size))), bytes+int(pack.Size)
 		}
 	}
-	return p.newInquiry(namespace, packs, spans).run(ctx, min(patienceFor(bytes), 2*basePatience), (*Standing).Readable)
+	in := p.newInquiry(namespace, packs, spans)
+	in.forLiving = forLiving
+	return in.run(ctx, min(patienceFor(bytes), 2*basePatience), (*Standing).Readable)
 }
 
 // Verify has the stores read their parts of some blocks, and reports for each whether all of them are sound. Those that
@@ -102,12 +116,15 @@ type inquiry struct {
 	standings []Standing
 	questions map[transport.Peer][]*question
 	count     int
+	// forLiving takes the place of a shorter patience while a store that has yet to answer seems alive.
+	forLiving time.Duration
 }
 
 // question is one call to a store.
 type question struct {
 	// awaited is false if its store seems dead.
 	awaited bool
+	noted   bool
 
 	shards []shardAt
 	names  []byte
@@ -154,12 +171,12 @@ func (in *inquiry) questionFor(to transport.Peer) *question {
 func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(*Standing) bool) []Standing {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timeUp := time.AfterFunc(patience, cancel)
+	timeUp, heard := time.NewTimer(patience), time.Now()
 	defer timeUp.Stop()
 	answered, awaited := make(chan *question, in.count), 0
 	for to, questions := range in.questions {
 		for _, q := range questions {
-			if q.awaited = !in.maps.Map().Node(to.Node).GetDown() && !in.net.Suspect(to.Node); q.awaited {
+			if q.awaited = in.seemsAlive(to); q.awaited {
 				awaited++
 			}
 		}
@@ -171,16 +188,23 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 		}()
 	}
 	var stragglers <-chan time.Time
-	for range in.count {
+	for left := in.count; left > 0; {
 		select {
 		case q := <-answered:
+			left--
 			if in.note(q); q.awaited {
 				awaited--
 			}
 			// A store looks at each shard on its disk, and may have to seek for it, so the patience is for one question.
 			if q.err == nil {
 				timeUp.Reset(patience)
+				heard = time.Now()
 			}
+		case <-timeUp.C:
+			if time.Since(heard) >= in.forLiving || !in.anyAtWork() {
+				return in.standings
+			}
+			timeUp.Reset(patience)
 		case <-stragglers:
 			return in.standings
 		case <-ctx.Done():
@@ -194,6 +218,19 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 		}
 	}
 	return in.standings
+}
+
+func (in *inquiry) seemsAlive(store transport.Peer) bool {
+	return !in.maps.Map().Node(store.Node).GetDown() && !in.net.Suspect(store.Node)
+}
+
+func (in *inquiry) anyAtWork() bool {
+	for to, questions := range in.questions {
+		if !questions[len(questions)-1].noted && in.seemsAlive(to) && !in.maps.Map().Node(to.Node).GetStoreDead() {
+			return true
+		}
+	}
+	return false
 }
 
 // ask waits for a store that is busy. After any other failure it tries once more, since that may have been no more than a
@@ -212,7 +249,7 @@ func (in *inquiry) ask(ctx context.Context, to transport.Peer, q *question) {
 }
 
 func (in *inquiry) note(q *question) {
-	if q.err != nil {
+	if q.noted = true; q.err != nil {
 		return
 	}
 	unsound := map[string]bool{}

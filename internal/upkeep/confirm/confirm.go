@@ -141,7 +141,11 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		page := answer.References
 		w.dropRead(page)
 		readBytes := w.choose(page)
-		standings := w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Packs, readBytes)
+		confirm := w.Packs.ConfirmReadable
+		if w.patient || w.read != nil {
+			confirm = w.Packs.AwaitReadable // No client's request lasts as long as these do.
+		}
+		standings := confirm(ctx, w.ns.Id, page.Packs, readBytes)
 		var lacking []block.ShardName
 		for i := range standings {
 			if lacking = append(lacking, standings[i].Lacking(w.ns.Id)...); w.read != nil && standings[i].Readable() {
