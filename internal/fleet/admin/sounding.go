@@ -53,7 +53,7 @@ func (f *Fleet) askStores(ctx context.Context, stopping []uint32, t turnout) rea
 		return nil
 	}
 	return f.soundings.await(ctx, fmt.Sprint(stores), func(ctx context.Context) reasons {
-		return removal{Fleet: f, nodes: stores, answered: t.answered, passing: true}.objections(ctx, m, longestSounding)
+		return removal{Fleet: f, nodes: stores, answered: t.answered, passing: true, began: time.Now()}.objections(ctx, m, longestSounding)
 	})
 }
 
