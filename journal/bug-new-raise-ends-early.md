@@ -11,8 +11,10 @@ has ended is not looked at. Now the pass also takes the queued copies that are o
 **Tests.** `TestARaiseThatAZoneHeldBackGoesOnWhenThereIsAnother` in `internal/node`, and `TestARecodingFromBeforeARaiseLeavesNoWeakStripeAfterIt` in `namespace`.
 
 **Cost.** While zones are too few, `PROTECTION_RISING` stays beside `TOO_FEW_ZONES`, and the namespace has a query every 3 s. Small blocks that were queued at a raise are re-coded early.
-A survey's answer has a new field, `Weak.awaits_zones`. No entry applies differently, so a raise that has ended already is not taken up again: lower the settings and raise them anew.
-Nothing could find all of those. The rows that the first way leaves are also those of a commit that rightly asked for copies after the raise had ended. One more pass over every namespace would mend them all, but would also re-code such copies, and was not tried.
-That is the README's `old-raise`, which `TestARaiseThatAnOlderBuildEndedEarlyIsTakenUpByLoweringAndRaisingAgain` shows.
+A survey's answer has a new field, `Weak.awaits_zones`.
+
+**Raises that had ended already.** Their rows are also those of a commit that rightly asked for copies, so each namespace that has data, and whose settings had ever been changed, gets one more pass after the upgrade. `status` says `PROTECTION_RISING` until it ends.
+A leader sets `Entry.recheck_raises` until the header has `raises_rechecked`. Entries of format 2.10 lack it and apply as they did, and in a new namespace it comes before any data. The test is `TestARaiseThatAnOlderBuildEndedEarlyIsTakenUpOnce`.
+The pass costs what a raise does: it also strengthens blocks whose commit had asked for less than the settings, and waits where zones are too few.
 
 **Attacked.** Both fixes held, by reading. But `status` could miss the raise altogether, if it [asked a replica that was cut off](bug-new-status-from-a-cut-off-replica.md).

@@ -9,6 +9,7 @@ Another gateway's `status` said `ok` while a block was still weak (P87), and wen
 
 **Attacked.** If the gateway did not hear the new leader, the old one was the only one that said it led, and its count stood, even over a newer one from a follower. Now a count names the last entry that its replica has applied (`Counted.applied`), and the newest stands.
 While a replica's node is silent and not marked down, all the others are asked (`TestStatusGoesByTheNewestReplicaThatItHearsWhileTheLeaderIsSilent`). A gateway that hears only a stale replica still has only its count, and names the other nodes as silent.
+The old count still stood once the new leader had died and been marked down, since such a node is not asked, and so was not silent. Now that too has all the others asked (`TestStatusGoesByTheNewestReplicaThatItHearsWhileTheLeaderIsDown`).
 
 **Test.** `TestStatusDoesNotGoByAReplicaThatIsCutOffFromItsGroup` in `internal/node`.
 

@@ -30,7 +30,7 @@ func (g *Gateway) ListObjects(ctx context.Context, name, ref string, list *pb.Li
 // BeginUpload opens a multipart upload, and returns its ref. That is a transaction's: parts are published to it, and
 // AbortTransaction ends it.
 func (g *Gateway) BeginUpload(ctx context.Context, name string, upload *pb.Upload) (string, error) {
-	begin := &pb.Begin{LifeMs: uint64(g.transactionLife.Milliseconds()), Salt: rand.Uint64(), Upload: upload}
+	begin := &pb.Begin{LifeMs: uint64(g.transactionLife.Milliseconds()), Salt: rand.Uint64(), Upload: upload, Holder: CallerOf(ctx)}
 	outcome, err := g.decide(ctx, name, &pb.Command{Op: &pb.Command_Begin{Begin: begin}})
 	return outcome.GetTransaction(), err
 }

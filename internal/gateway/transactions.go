@@ -20,7 +20,7 @@ const firstRenewal = 250 * time.Millisecond
 
 // BeginTransaction opens a transaction or a branch, which any gateway can then serve.
 func (g *Gateway) BeginTransaction(ctx context.Context, r *varvepb.BeginTransactionRequest) (*varvepb.Outcome, error) {
-	begin := &pb.Begin{LifeMs: r.TtlMs, Ref: r.Ref, Author: r.Author, Salt: rand.Uint64(), ReserveBytes: r.Bytes, Branch: r.Branch}
+	begin := &pb.Begin{LifeMs: r.TtlMs, Ref: r.Ref, Author: r.Author, Salt: rand.Uint64(), ReserveBytes: r.Bytes, Branch: r.Branch, Holder: CallerOf(ctx)}
 	if r.Branch == "" {
 		begin.LifeMs = cmp.Or(r.TtlMs, uint64(g.transactionLife.Milliseconds()))
 	} else if err := names.CheckSnapshot(r.Namespace, r.Branch); err != nil {
@@ -172,7 +172,7 @@ func (g *Gateway) hold(ctx context.Context, ns *clusterpb.Namespace, kind pb.Tra
 	if _, err := g.unbind(ctx, ns, &ref); err != nil {
 		return nil, err
 	}
-	begin := &pb.Begin{Kind: kind, Ref: ref, LifeMs: uint64(max(g.leaseLife, time.Second).Milliseconds()), Salt: rand.Uint64()}
+	begin := &pb.Begin{Kind: kind, Ref: ref, LifeMs: uint64(max(g.leaseLife, time.Second).Milliseconds()), Salt: rand.Uint64(), Holder: CallerOf(ctx)}
 	begin.ExactConditions = kind == pb.Transaction_KIND_SPILL
 	result, err := g.harmless(ctx, ns, &pb.Command{Op: &pb.Command_Begin{Begin: begin}})
 	if err != nil {

@@ -37,6 +37,34 @@ func TestStatusGoesByTheNewestReplicaThatItHearsWhileTheLeaderIsSilent(t *testin
 	other.sees("DATA_UNPROTECTED tiles")
 }
 
+// The same, once the successor has died and been marked down. The root has voters enough for that.
+func TestStatusGoesByTheNewestReplicaThatItHearsWhileTheLeaderIsDown(t *testing.T) {
+	w, ctx := newWatcher(t, "a", "b"), t.Context()
+	other := w
+	other.c = w.client(w.add("g2", "g", "gateway", nil))
+	w.add("r4", "r4", "meta", nil)
+	w.add("r5", "r5", "meta", nil)
+	w.until("all have joined", func(s client.Status) bool { return s.NodesUp == len(w.nodes) && len(s.RootReplicas) == 5 })
+	leaderAt := func(c *client.Client) (name string) {
+		w.await("the gateway knows the leader", func() bool {
+			ns, err := c.GetNamespace(ctx, "tiles")
+			name = ns.Leader
+			return err == nil
+		})
+		return name
+	}
+	old := leaderAt(other.c) + ":1"
+	w.partition(func(from, to string) bool { return from[0] == 'm' && to[0] == 'm' && (from == old || to == old) })
+	w.await("the settings are changed", func() bool {
+		_, err := w.c.UpdateNamespace(ctx, "tiles", copiesOn(1).Settings)
+		return err == nil
+	})
+	successor := leaderAt(w.c)
+	w.stop(successor)
+	w.sees("NODE_DOWN " + successor)
+	other.sees("NODE_DOWN "+successor, "DATA_UNPROTECTED tiles")
+}
+
 func TestWithoutTheRootADeadNodeIsNotListedAsUp(t *testing.T) {
 	w := newWatcher(t, "a", "b")
 	w.stop("m1", "m2", "s2")

@@ -557,7 +557,9 @@ type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In a push: the latest changes, unless they are too large.
-	Delta         *clusterpb.Delta `protobuf:"bytes,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	Delta *clusterpb.Delta `protobuf:"bytes,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	// In an answer: the sender's wall clock.
+	UnixMs        int64 `protobuf:"varint,340,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *Ping) GetDelta() *clusterpb.Delta {
 		return x.Delta
 	}
 	return nil
+}
+
+func (x *Ping) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 // Doubt tells the root's replicas that a node's mark looks wrong, and asks a watcher about that node.
@@ -757,10 +766,11 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\aformats\x18s \x01(\tR\aformats\"\\\n" +
 	"\tAdmission\x12'\n" +
 	"\x04disk\x18\x01 \x01(\v2\x13.varve.cluster.DiskR\x04disk\x12&\n" +
-	"\x03map\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x03map\"H\n" +
+	"\x03map\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x03map\"b\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
-	"\x05delta\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x05delta\"Q\n" +
+	"\x05delta\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x05delta\x12\x18\n" +
+	"\aunix_ms\x18\xd4\x02 \x01(\x03R\x06unixMs\"Q\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +

@@ -149,7 +149,9 @@ type Entry struct {
 	Clock     uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	SeenIndex uint64 `protobuf:"varint,6,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	// The group's disks have only the room that is kept for deleting, so large work that adds files is not to go on.
-	ShortOfRoom   bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	ShortOfRoom bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	// Set until the header has `raises_rechecked`. Entries of format 2.10 lack this.
+	RecheckRaises bool `protobuf:"varint,342,opt,name=recheck_raises,json=recheckRaises,proto3" json:"recheck_raises,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *Entry) GetSeenIndex() uint64 {
 func (x *Entry) GetShortOfRoom() bool {
 	if x != nil {
 		return x.ShortOfRoom
+	}
+	return false
+}
+
+func (x *Entry) GetRecheckRaises() bool {
+	if x != nil {
+		return x.RecheckRaises
 	}
 	return false
 }
@@ -883,8 +892,10 @@ type Begin struct {
 	Branch       string `protobuf:"bytes,17,opt,name=branch,proto3" json:"branch,omitempty"`
 	// As in a Transaction. Only in older logs does a spill lack it.
 	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The name of the key in whose share it counts. Entries of format 2.10 lack this, as do those of a cluster without keys.
+	Holder        string `protobuf:"bytes,341,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Begin) Reset() {
@@ -978,6 +989,13 @@ func (x *Begin) GetExactConditions() bool {
 		return x.ExactConditions
 	}
 	return false
+}
+
+func (x *Begin) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
 }
 
 type CommitTransaction struct {
@@ -5338,7 +5356,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xc9\x01\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xf1\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5347,7 +5365,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
 	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12#\n" +
-	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\"\xa2\v\n" +
+	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12&\n" +
+	"\x0erecheck_raises\x18\xd6\x02 \x01(\bR\rrecheckRaises\"\xa2\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5396,7 +5415,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x02 \x01(\tR\n" +
 	"protection\x124\n" +
-	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xaf\x02\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xc8\x02\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -5406,7 +5425,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06upload\x18\x0f \x01(\v2\x17.varve.namespace.UploadR\x06upload\x12#\n" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
 	"\x06branch\x18\x11 \x01(\tR\x06branch\x12*\n" +
-	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\"\xf3\x01\n" +
+	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\x12\x17\n" +
+	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\"\xf3\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +

@@ -33,6 +33,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Clock = m.Clock
 	r.SeenIndex = m.SeenIndex
 	r.ShortOfRoom = m.ShortOfRoom
+	r.RecheckRaises = m.RecheckRaises
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -403,6 +404,7 @@ func (m *Begin) CloneVT() *Begin {
 	r.ReserveBytes = m.ReserveBytes
 	r.Branch = m.Branch
 	r.ExactConditions = m.ExactConditions
+	r.Holder = m.Holder
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2302,6 +2304,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecheckRaises {
+		i--
+		if m.RecheckRaises {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ShortOfRoom {
 		i--
 		if m.ShortOfRoom {
@@ -3183,6 +3197,15 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Holder) > 0 {
+		i -= len(m.Holder)
+		copy(dAtA[i:], m.Holder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holder)))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.ExactConditions {
 		i--
@@ -8159,6 +8182,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ShortOfRoom {
 		n += 3
 	}
+	if m.RecheckRaises {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8617,6 +8643,10 @@ func (m *Begin) SizeVT() (n int) {
 	}
 	if m.ExactConditions {
 		n += 3
+	}
+	l = len(m.Holder)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10789,6 +10819,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortOfRoom = bool(v != 0)
+		case 342:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecheckRaises", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecheckRaises = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12752,6 +12802,38 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExactConditions = bool(v != 0)
+		case 341:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

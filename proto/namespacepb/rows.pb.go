@@ -151,6 +151,8 @@ type Header struct {
 	UnprotectedPacks uint64 `protobuf:"varint,86,opt,name=unprotected_packs,json=unprotectedPacks,proto3" json:"unprotected_packs,omitempty"`
 	// The last entry that may have left blocks weaker than the settings ask, or 0 once they have all been re-coded.
 	RaisedIndex uint64 `protobuf:"varint,87,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
+	// No raise can have been left unfinished by a build of format 2.10.
+	RaisesRechecked bool `protobuf:"varint,342,opt,name=raises_rechecked,json=raisesRechecked,proto3" json:"raises_rechecked,omitempty"`
 	// The live bytes of the packs that wait to be re-coded, and all their bytes.
 	RecodableBytes     uint64 `protobuf:"varint,43,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
 	RecodablePackBytes uint64 `protobuf:"varint,53,opt,name=recodable_pack_bytes,json=recodablePackBytes,proto3" json:"recodable_pack_bytes,omitempty"`
@@ -510,6 +512,13 @@ func (x *Header) GetRaisedIndex() uint64 {
 		return x.RaisedIndex
 	}
 	return 0
+}
+
+func (x *Header) GetRaisesRechecked() bool {
+	if x != nil {
+		return x.RaisesRechecked
+	}
+	return false
 }
 
 func (x *Header) GetRecodableBytes() uint64 {
@@ -1816,8 +1825,10 @@ type Transaction struct {
 	Attempt *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The condition of a spill's copy fails only while the copy has a source.
 	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in its Begin.
+	Holder        string `protobuf:"bytes,341,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -2030,6 +2041,13 @@ func (x *Transaction) GetExactConditions() bool {
 		return x.ExactConditions
 	}
 	return false
+}
+
+func (x *Transaction) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
 }
 
 type Job struct {
@@ -2757,7 +2775,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x8c\r\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xb8\r\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -2813,7 +2831,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\fmended_index\x18) \x01(\x04R\vmendedIndex\x12!\n" +
 	"\ffaulty_packs\x18* \x01(\x04R\vfaultyPacks\x12+\n" +
 	"\x11unprotected_packs\x18V \x01(\x04R\x10unprotectedPacks\x12!\n" +
-	"\fraised_index\x18W \x01(\x04R\vraisedIndex\x12'\n" +
+	"\fraised_index\x18W \x01(\x04R\vraisedIndex\x12*\n" +
+	"\x10raises_rechecked\x18\xd6\x02 \x01(\bR\x0fraisesRechecked\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
 	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xb9\x04\n" +
@@ -2918,7 +2937,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xce\a\n" +
+	" \x01(\x04R\x0eforTransaction\"\xe7\a\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -2947,7 +2966,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\tcompletes\x18n \x01(\v2\x17.varve.namespace.ObjectR\tcompletes\x12\x13\n" +
 	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x123\n" +
 	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12*\n" +
-	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\"9\n" +
+	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\x12\x17\n" +
+	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +

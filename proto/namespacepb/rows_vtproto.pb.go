@@ -67,6 +67,7 @@ func (m *Header) CloneVT() *Header {
 	r.FaultyPacks = m.FaultyPacks
 	r.UnprotectedPacks = m.UnprotectedPacks
 	r.RaisedIndex = m.RaisedIndex
+	r.RaisesRechecked = m.RaisesRechecked
 	r.RecodableBytes = m.RecodableBytes
 	r.RecodablePackBytes = m.RecodablePackBytes
 	r.Fallbacks = m.Fallbacks
@@ -564,6 +565,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Completes = m.Completes.CloneVT()
 	r.Attempt = m.Attempt.CloneVT()
 	r.ExactConditions = m.ExactConditions
+	r.Holder = m.Holder
 	if rhs := m.Pinned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -886,6 +888,18 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RaisesRechecked {
+		i--
+		if m.RaisesRechecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Fallbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fallbacks))
@@ -2441,6 +2455,15 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Holder) > 0 {
+		i -= len(m.Holder)
+		copy(dAtA[i:], m.Holder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holder)))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.Attempt != nil {
 		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3593,6 +3616,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.Fallbacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fallbacks))
 	}
+	if m.RaisesRechecked {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4182,6 +4208,10 @@ func (m *Transaction) SizeVT() (n int) {
 	}
 	if m.Attempt != nil {
 		l = m.Attempt.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Holder)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5614,6 +5644,26 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 342:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesRechecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesRechecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9190,6 +9240,38 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			if err := m.Attempt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 341:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holder = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

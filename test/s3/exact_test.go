@@ -17,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -26,6 +27,7 @@ func TestARequestGetsWhatItAsksForOrAnError(t *testing.T) {
 		"expired": aListingEndsWithItsVersion, "older": olderListingsAreOfOneVersion, "odd-keys": noListingShowsAnotherKey,
 		"blank": noEmptyConditionIsDropped, "framed": chunksAreNotStoredWithTheirLines, "churning": aRetainedVersionIsFoundWhileOthersExpire,
 		"prefixed": anOldSignatureOpensNoListing, "forged": anOldSignatureOpensNoOtherObject, "typed": aSignedHeaderCannotBeOverridden,
+		"swallowed": anOldSignatureKeepsItsResponseHeaders,
 		"succeeded": noListingGoesOnInASuccessor, "summed": noChecksumIsDropped, "unmeasured": aPutWithoutALengthEmptiesNothing,
 	})
 }
@@ -208,6 +210,32 @@ func anOldSignatureOpensNoOtherObject(u user, _ *harness.Cluster) {
 	query.Set("Content-Type", "\n"+expires+"\n"+before)
 	if a := u.follow("/forged/private", query); a.status != http.StatusForbidden {
 		u.t.Errorf("got %v", a)
+	}
+}
+
+// The signer wants a page to be shown as text. Whoever holds the URL makes that parameter the end of the one before.
+func anOldSignatureKeepsItsResponseHeaders(u user, _ *harness.Cluster) {
+	u.ok("PUT /swallowed/page", []byte("<p>"), "Content-Type", "text/html")
+	query := u.oldSignature(inAnHour(), "/swallowed/page?response-content-disposition=inline; filename=a&response-content-type=text/plain")
+	query.Set("response-content-disposition", "inline; filename=a&response-content-type=text/plain")
+	if a := u.follow("/swallowed/page", query); a.status != http.StatusForbidden {
+		u.t.Errorf("got %v, as %s", a, a.header.Get("Content-Type"))
+	}
+	query.Set("response-content-disposition", "inline; filename=a")
+	query.Set("response-content-type", "text/plain")
+	if a := u.follow("/swallowed/page", query); a.status != http.StatusOK || a.header.Get("Content-Type") != "text/plain" {
+		u.t.Errorf("the URL as it was made gets %v", a)
+	}
+	// A file name can bring a parameter, since the signed text is then that of a URL which was made with both. None lifts the sandbox.
+	query = u.oldSignature(inAnHour(), "/swallowed/page?response-content-disposition=inline; filename="+"a&response-content-language=xx")
+	query.Set("response-content-disposition", "inline; filename=a")
+	query.Set("response-content-language", "xx")
+	knownbug.Expect(u.t, "header-in-a-file-name", u.follow("/swallowed/page", query).header.Get("Content-Language") == "xx", "a file name sets a header of the reply")
+	query = u.oldSignature(inAnHour(), "/swallowed/page?response-content-disposition=inline; filename=a&response-content-security-policy=none")
+	query.Set("response-content-disposition", "inline; filename=a")
+	query.Set("response-content-security-policy", "none")
+	if a := u.follow("/swallowed/page", query); a.status != http.StatusNotImplemented {
+		u.t.Errorf("a policy of its own gets %v", a)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/utils"
@@ -27,9 +28,16 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
+// Clocks tell the time of day by other nodes too, so that a gateway whose own clock is behind takes no signature that has expired.
+type Clocks interface {
+	TimeOfDay() (now time.Time, alone bool)
+	AwaitTimeOfDay(ctx context.Context) (time.Time, error)
+}
+
 type door struct {
 	gateway *gateway.Gateway
 	guard   *access.Guard
+	clocks  Clocks
 	log     *slog.Logger
 	// app serves nothing. It makes the views through which the library reads a request.
 	app        *fiber.App
@@ -43,9 +51,9 @@ type door struct {
 }
 
 // New returns the handler of S3's requests, which name their bucket in the path.
-func New(g *gateway.Gateway, guard *access.Guard, log *slog.Logger) http.Handler {
+func New(g *gateway.Gateway, guard *access.Guard, clocks Clocks, log *slog.Logger) http.Handler {
 	return &door{
-		gateway: g, guard: guard, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(),
+		gateway: g, guard: guard, clocks: clocks, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(),
 		xmlBytes: admission.NewShares("documents", xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce), replies: patient.NewReplies(),
 		// Its sizes are rounded up, and some of it is kept for small buffers. With this much, whoever has a share never waits.
 		xmlBuffers: block.NewBuffers(xmlBytesHeld * 3 / 2),

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 const (
 	headerPayload = "X-Amz-Content-Sha256"
 	amzTime       = "20060102T150405Z"
+	// signatureLife is how long signed headers hold, as in the library.
+	signatureLife = 15 * time.Minute
 )
 
 // signature is what the signatures of a body's chunks go on from. It is empty if the headers were not signed.
@@ -95,7 +98,7 @@ func (r *request) checkHeaderSignature(header string) (accessKey string, err err
 	}
 	s.key = r.signingKey(s.AuthData)
 	s.canonical, err = utils.CheckValidSignature(r.view, s.AuthData, s.key, payload, s.at.UTC(), r.ContentLength)
-	return s.Access, cmp.Or(err, checkTime(s.at))
+	return s.Access, cmp.Or(err, checkTime(s.at), r.checkAge(s.at))
 }
 
 // checkTime keeps a request from being replayed much later. S3 would blame the client, but here the clock that is wrong may be
@@ -108,16 +111,39 @@ func checkTime(signed time.Time) error {
 		signed.UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
 }
 
+// checkAge is checkTime for a gateway whose clock is behind. It does not wait for other nodes, since snapshots are read without them.
+func (r *request) checkAge(signed time.Time) error {
+	if now, _ := r.clocks.TimeOfDay(); now.Sub(signed) > signatureLife {
+		return errs.New(errs.Unavailable, "RequestTimeTooSkewed: the request was signed at %s, and the nodes' clocks say %s; one of them is wrong. Nothing was applied",
+			signed.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// checkExpiry follows a check by this gateway's own clock, and one of the signature, so that no stranger is waited for.
+func (r *request) checkExpiry(unixSeconds int64) error {
+	now, err := r.clocks.AwaitTimeOfDay(r.ctx)
+	if err == nil && unixSeconds < now.Unix() {
+		return s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
+	}
+	return err
+}
+
 func (r *request) checkPresignature() (accessKey string, err error) {
 	auth, err := utils.ParsePresignedURIParts(r.view, "")
 	if err != nil {
 		return "", err
 	}
 	// The library lets a URL begin at any time, and so last for ever.
-	if at, _ := time.Parse(amzTime, auth.Date); time.Until(at) > 0 {
+	at, _ := time.Parse(amzTime, auth.Date)
+	if time.Until(at) > 0 {
 		err = checkTime(at)
 	}
-	return auth.Access, cmp.Or(utils.CheckPresignedSignature(r.view, auth, r.signingKey(auth)), err)
+	if err = cmp.Or(utils.CheckPresignedSignature(r.view, auth, r.signingKey(auth)), err); err != nil {
+		return "", err
+	}
+	life, _ := strconv.ParseInt(r.view.Query("X-Amz-Expires"), 10, 64) // The library has checked it.
+	return auth.Access, r.checkExpiry(at.Unix() + life)
 }
 
 // signingKey is the one step of the signature that the library keeps to itself.

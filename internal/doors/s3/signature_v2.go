@@ -18,14 +18,16 @@ import (
 // boto3 makes unless it is told otherwise.
 func (r *request) checkOldPresignature() (accessKey string, err error) {
 	accessKey, signature, until := r.query.Get("AWSAccessKeyId"), r.query.Get("Signature"), r.query.Get("Expires")
-	if expires, err := strconv.ParseInt(until, 10, 64); err != nil || expires < time.Now().Unix() {
+	expires, err := strconv.ParseInt(until, 10, 64)
+	if err != nil || expires < time.Now().Unix() {
 		return "", s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
 	}
 	// The query may spell one header in several ways, so the headers are checked as they will be used.
 	r.unpackQuery()
 	// Values are signed unescaped, so one could swallow the version that follows it, and open the newest in its place.
+	// Or it could swallow a header of the reply, such as a type that the signer has set in place of the object's own.
 	for name := range r.query {
-		if signedByVersion2(name) && strings.Contains(r.query.Get(name), "&versionId=") {
+		if value := r.query.Get(name); signedByVersion2(name) && (strings.Contains(value, "&versionId=") || strings.Contains(value, "&"+overridePrefix)) {
 			return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 		}
 	}
@@ -50,7 +52,7 @@ func (r *request) checkOldPresignature() (accessKey string, err error) {
 	if r.Method == http.MethodGet && r.key == "" && !r.query.Has("location") && !r.query.Has("versioning") {
 		return "", errOldListing()
 	}
-	return accessKey, nil
+	return accessKey, r.checkExpiry(expires)
 }
 
 func errOldListing() error {

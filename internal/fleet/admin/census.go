@@ -107,22 +107,23 @@ func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster
 	}
 	// A replica that is cut off from its group answers with what it last heard, for as long as that lasts.
 	leaders, silent := c.reports().leaders(), c.reports().silent()
+	heard := func(replica uint64) bool {
+		isSilent, asked := silent[peerOf(replica).Node]
+		return asked && !isSilent
+	}
 	doubted, others := map[uint64]*finding[*pb.Counted]{}, map[uint64][]uint64{}
 	var again []*clusterpb.Namespace
 	for i, count := range counts {
 		first, _ := answeredBy.Load(count.ns.Id)
-		// One that is silent may be a newer leader, of which only its followers know.
-		unsure := slices.ContainsFunc(count.ns.Replicas, func(replica uint64) bool { return silent[peerOf(replica).Node] })
+		// One that is silent or down may have been a newer leader, of which only its followers know.
+		unsure := slices.ContainsFunc(count.ns.Replicas, func(replica uint64) bool { return !heard(replica) })
 		var replicas []uint64
 		if unsure {
 			replicas = count.ns.Replicas
 		} else if leader := leaders[count.ns.Id]; leader != nil {
 			replicas = []uint64{leader.Id}
 		}
-		others[count.ns.Id] = filter(replicas, func(replica uint64) bool {
-			isSilent, asked := silent[peerOf(replica).Node]
-			return asked && !isSilent && first != peerOf(replica).Node
-		})
+		others[count.ns.Id] = filter(replicas, func(replica uint64) bool { return heard(replica) && first != peerOf(replica).Node })
 		if count.err == nil && len(others[count.ns.Id]) > 0 {
 			again, doubted[count.ns.Id] = append(again, count.ns), &counts[i]
 		}

@@ -6,6 +6,7 @@
 //   - pings a few fixed peers, and tells the root when a mark looks wrong (watch.go, graph.go);
 //   - passes changes of the map on to those peers, and saves the map (spread.go, disk.go);
 //   - keeps its links to its cell and its homes open (warm.go);
+//   - tells the time of day by those peers' clocks as well as its own (clock.go);
 //   - keeps its own record true (self.go), and finds the others again if it loses them (greet.go);
 //   - while it leads the root, marks nodes down and up (judge.go) and writes them off (writeoff.go).
 //

@@ -87,7 +87,7 @@ func (m *Member) handlePing(from transport.Peer, request []byte, reply transport
 		m.learn(from, ping)
 	}
 	if reply != nil {
-		reply(&membershippb.Ping{Epoch: m.Maps.Map().Epoch()}, nil)
+		reply(&membershippb.Ping{Epoch: m.Maps.Map().Epoch(), UnixMs: time.Now().UnixMilli()}, nil)
 	}
 }
 

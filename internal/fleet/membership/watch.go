@@ -24,6 +24,8 @@ type watched struct {
 	everHeard    bool
 	// epoch is the newest that the peer is known to have.
 	epoch uint64
+	// Its wall clock had reached `clock` by `clockAt`, which serves only to measure the time since.
+	clock, clockAt time.Time
 }
 
 func (m *Member) tooLong(rounds int) bool { return time.Duration(rounds)*m.round > m.DownAfter }
@@ -101,6 +103,7 @@ func (m *Member) ping(peer transport.Peer, timeout time.Duration, done func(answ
 		m.lonelyRounds = 0
 		if w := m.watched[peer]; w != nil {
 			w.silentRounds, w.everHeard = 0, true
+			w.clock, w.clockAt = time.UnixMilli(answer.UnixMs), time.Now()
 		}
 		m.mu.Unlock()
 		m.learn(peer, answer)

@@ -15,7 +15,7 @@ import (
 // census goes by the asker's word on nodes. It looks at only one layout of each scheme if the log knows that word of each node that it holds
 // shards on, and that it has left no pack in need.
 func census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
-	counted := &pb.Counted{NodesEpoch: h.NodesEpoch, Unprotected: h.UnprotectedPacks, Raising: h.RaisedIndex != 0, Settings: h.Settings, Applied: h.Applied}
+	counted := &pb.Counted{NodesEpoch: h.NodesEpoch, Unprotected: h.UnprotectedPacks, Raising: mayBeWeak(h), Settings: h.Settings, Applied: h.Applied}
 	if h.PackBytes == 0 {
 		return counted
 	}

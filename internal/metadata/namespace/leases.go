@@ -10,6 +10,10 @@ const (
 	maxOpenLeases = 16384
 	// Transactions cannot take the last leases, which publishes and upkeep need.
 	leasesKept = 2048
+	// Holds, which are read-only transactions, leave the rest to writers.
+	maxHolds = maxOpenLeases / 2
+	// A key may have this many transactions for each place that is still free, so it leaves an eighth of what the others have left.
+	ownForEachFree = 7
 	// MaxEndings bounds the leases that end beside one command.
 	MaxEndings = 64
 	fewLeases  = 256
@@ -109,6 +113,34 @@ func (s step) reserve(r *pb.Reserve) *pb.Result {
 	lease.BudgetBytes = budgetBytes
 	s.leases.renew(lease, s.header.LoggedMs)
 	return &pb.Result{Lease: lease.CloneVT(), Header: s.header.CloneVT(), FreeBytes: freeBytes}
+}
+
+// mayBegin checks that there is a place for a transaction, and that it is within its key's share.
+func (l leases) mayBegin(holder string, readOnly bool) error {
+	free := maxOpenLeases - leasesKept - len(l.open)
+	if free <= 0 || holder == "" && readOnly && len(l.open) >= maxHolds {
+		return errTooManyLeases()
+	}
+	// With so few, no key can have reached its share, and there is no need to count.
+	if holder == "" || len(l.open) < ownForEachFree*(maxHolds-len(l.open)) {
+		return nil
+	}
+	own, holds := 0, 0
+	for _, lease := range l.open {
+		if lease.Transaction.GetHolder() == holder {
+			own++
+		}
+		if lease.Transaction.GetKind() == pb.Transaction_KIND_READ_ONLY {
+			holds++
+		}
+	}
+	if readOnly {
+		free = min(free, maxHolds-holds)
+	}
+	if own >= ownForEachFree*free {
+		return errs.New(errs.Overloaded, "the key has %d of the namespace's %d open transactions and leases, and may begin no more until some end", own, len(l.open))
+	}
+	return nil
 }
 
 func errTooManyLeases() error {

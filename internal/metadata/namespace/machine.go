@@ -94,6 +94,8 @@ type Progress struct {
 	RecodableBytes, RecodablePackBytes uint64
 	// Raising says that blocks may be weaker than the settings ask, and a Survey finds them.
 	Raising bool
+	// RaisesRechecked says that entries need no longer ask for that.
+	RaisesRechecked bool
 	// Relieving says that there are fallbacks, which a Survey finds.
 	Relieving bool
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
@@ -116,7 +118,7 @@ func (m *Machine) Progress() Progress {
 	p := Progress{
 		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
-		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex,
+		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, RaisesRechecked: h.RaisesRechecked,
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.dueMs()
@@ -125,7 +127,7 @@ func (m *Machine) Progress() Progress {
 		p.Asking = awaitsVouch(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
 		p.Paused = slices.ContainsFunc(h.Working, m.paused)
 		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
-		p.Raising, p.Relieving = h.RaisedIndex != 0, h.Fallbacks > 0
+		p.Raising, p.Relieving = mayBeWeak(h), h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
 		if h.RecodableBytes > 0 && recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
 			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
@@ -185,6 +187,9 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	defer s.blocks.reset()
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
+	if entry.RecheckRaises {
+		s.recheckRaises()
+	}
 	started := s.budget().used()
 	var result *pb.Result
 	if command.Request != nil {

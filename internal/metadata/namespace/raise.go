@@ -25,6 +25,22 @@ func raises(before, after *varvepb.Settings) bool {
 	return false
 }
 
+// mayBeWeak reports whether a pass is called for.
+func mayBeWeak(h *pb.Header) bool { return h.RaisedIndex != 0 || doubtsOldRaise(h) }
+
+// doubtsOldRaise holds if a build of format 2.10 may have ended a raise early. It left no trace but that the settings have changed.
+func doubtsOldRaise(h *pb.Header) bool {
+	return !h.RaisesRechecked && h.SettingsIndex != 0 && h.PackBytes > 0
+}
+
+// recheckRaises makes one more raise of that doubt. In a new namespace it comes with the first entry, and finds none.
+func (s step) recheckRaises() {
+	if doubtsOldRaise(s.header) {
+		s.header.RaisedIndex = s.index
+	}
+	s.header.RaisesRechecked = true
+}
+
 // stronger returns the scheme that a block of this pack should move to, or nil if it is strong enough.
 func stronger(settings *varvepb.Settings, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
 	had, owed := row.Pack.GetScheme(), block.SchemeFor(settings, "", int(blockBytes))

@@ -55,9 +55,10 @@ func numberOfRef(h *pb.Header, ref string) uint64 {
 
 func (s step) begin(begin *pb.Begin) *pb.Result {
 	readOnly := begin.GetKind() == pb.Transaction_KIND_READ_ONLY
+	if err := s.leases.mayBegin(begin.GetHolder(), readOnly); err != nil {
+		return failed(err)
+	}
 	switch {
-	case len(s.leases.open) >= maxOpenLeases-leasesKept || readOnly && len(s.leases.open) >= maxOpenLeases/2:
-		return failed(errTooManyLeases())
 	case begin.GetBranch() != "":
 		return s.beginBranch(begin)
 	case begin.GetLifeMs() < minTransactionLifeMs || begin.LifeMs > maxTransactionLifeMs:
@@ -85,7 +86,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	}
 	t := &pb.Transaction{
 		Ref: refOf(s.header, prefix, s.header.TransactionsBegun), Kind: begin.Kind, Base: base, Pinned: []uint64{base},
-		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes, ExactConditions: begin.ExactConditions,
+		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes, ExactConditions: begin.ExactConditions, Holder: begin.Holder,
 	}
 	if t.Upload = begin.Upload; t.Upload != nil {
 		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.
