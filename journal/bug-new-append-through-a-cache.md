@@ -6,6 +6,9 @@
 
 **Fix.** The cache's file notes a digest of the copy that it begins with. `put` holds that against what the path has, and commits on the condition that this stays. Otherwise it raises `Conflict`, and removes the copy, so that the next attempt begins afresh.
 
-**Tests.** `test_an_append_through_a_cache_undoes_no_other` and `test_an_append_to_several_files_through_a_cache_replaces_none`.
+The first fix missed a cache with another layer beneath it, such as `dir::`, and the mode `r+`. And `open_files` uploads each file twice, so a write between the two made an append that had been applied
+raise `Conflict`, and a retry would have doubled it. The second upload is now left out.
+
+**Tests.** `python/tests/test_races.py`, from `test_an_append_through_a_cache_undoes_no_other` on.
 
 **Cost.** Each such append reads the file once more.

@@ -14,32 +14,34 @@
 
 To raise it again was not enough for `GeneratorExit`, `StopIteration` and `sys.exit(0)`, which pass for success: a coroutine that closed its file in a `finally` lost it in silence. Those now become `Invalid`.
 
-**Then only its writer's `close` published a file.** The first fix still published a dropped file if all had seemed well, and read the interpreter's instructions to guess at that. But a file that outlives the handler, or is cut short
-between two `gzip` members, makes just the calls of a whole one. So did an unclosed zip or Parquet file, whose finalizer even gave it a valid end. So a file that was dropped, or closed from any of Python's finalizers, was discarded with a warning.
-One that is left open makes `fs.transaction` fail, since that would otherwise commit a half, or the rest without it.
+**Files that nobody closes.** A dropped file is published unless it goes with an exception, which the library tells from the instruction that drops it. Four of the ways around that are now closed:
 
-Three of fsspec's own habits needed care:
-
-- Its compressors do not close the file beneath them, so `fsspec.open(…, compression=…).open()` and `close()` would have lost a whole file. They are wrapped, and for Varve's files close it.
-- Its file system for zip files closes ours only in its finalizer. That counts if the archive itself had been closed before.
+- pyarrow's streams close their file from a destructor in C++, with just the calls of their own `close`. A `close` that comes as a handler ends is no writer's, so it is judged as a drop.
+- fsspec's compressors do not close the file beneath them, so `fsspec.open(…, compression=…).open()` and `close()` published nothing until the file was dropped. They are wrapped, and for Varve's files close it.
 - Its caches upload with an ordinary `put`, however the writing ended: also from a `close` in a handler, and for `open_files` before they have flushed, so that one version had the files empty. Their file now notes how it was closed,
   and `put` goes by that (`_caches.py`). It also keeps the mode `x`, which the caches dropped, so that it overwrote.
+- One that is left open or discarded makes `fs.transaction` fail, since that would otherwise commit a half, or the rest without it.
 
-**That lost whole files, which is worse.** Most libraries do not close what they are given. Given `fs.open(…)`, json, pickle, yaml, numpy, pandas, xarray, pyarrow, rasterio, Pillow, scipy, joblib, gzip, zipfile and tarfile all ended well, and
-had saved nothing. Even a file in a `with` of its own was lost if an `io.TextIOWrapper` around it was dropped. To go back was no answer either: the first fix published the half that a failing `pickle.dump` or `write_dataset` left.
+A dropped text file that could not be published said nothing, since its finalizer swallows exceptions. It now warns.
 
-**Now the library watches for the exception** (`_watch.py`). The calls on the file do not show it, but a trace function does. While a file is open outside a `with`, the frames that led to it are traced, and a dropped file is published if no exception
-has reached them. A call that fails drops its arguments before its exception shows, so the decision waits for the next instruction, which can also raise if the file cannot be published. A finalizer's `close` is simply ignored.
-A failed look-up used to leave a cycle that held its callers' frames, and so their files, until the collector ran; it no longer does.
+**Two fixes for the rest were tried, and undone.**
 
-**pyarrow's destructors** close the file from C++, and make just the calls of the stream's own `close`. But the frame beneath them is then not at a `close` or the end of a `with`, so such a close is judged as a drop is.
-A writer who closes a file in a roundabout way, after an exception that it has handled, gets `Invalid`.
+*To publish only at its writer's `close`* lost whole files. Most libraries do not close what they are given. Given `fs.open(…)`, json, pickle, yaml, numpy, pandas, xarray, pyarrow, rasterio, Pillow, scipy, joblib, gzip, zipfile and tarfile all ended well, and
+had saved nothing.
 
-**What is left** (`fsspec-dropped-file`), all of it for files that nobody closes. An exception that is swallowed within a call to which the file was handed is not seen, just as a `with` around that call would not see it.
-To count those would lose the files of every library that catches one of its own. And a whole file is discarded, with a warning, where the watch cannot vouch for it: after an exception, from another thread, beside another trace function,
-at exit, and when the collector finds it, which may be after newer writes. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows one of each kind, as expected failures.
+*To watch for the exception*, with `sys.settrace` on the frames that had opened the file, did stop the halves of a failing `pickle.dump` and of a file that outlives its handler. But in about a hundred small programs, run against it and against ac70e00:
 
-**Tests.** `python/tests/test_unclosed.py`, `test_dropped.py` and `test_unwinding.py`; `test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on. They run on Python 3.11. A few cases were run by hand on 3.10, 3.12 and 3.13.
+- With pyarrow imported, and after any exception that had been handled, a proper `close` by `ExitStack.callback`, `functools.partial`, `getattr`, `map`, a variable, `weakref.finalize` or `call_soon` discarded the file. The last two ended with status 0.
+  Without an exception such a `close` returned before it had published, and its error could miss the `try` around it.
+- Whole files were lost, with a warning: after a harmless `try`, when another thread had written or opened them, and all dropped ones under a debugger or a coverage tool.
+- It published halves that ac70e00 did not: when the exception never reached the opener's frames, or was a `StopIteration`. A file that was only opened emptied the old one.
+- Pure Python ran two to twelve times slower while a file was open, also within pandas and pyarrow.
 
-**Cost.** While a file is open outside a `with`, which includes those that pandas and pyarrow open, pure Python in its thread is slower: `json.dump` by 2 times and a bare loop by 6 on Python 3.11, and either by up to 12 on the others.
-`finally: file.close()` after an exception no longer saves what was written. Beyond 16 MiB, each `write` is a system call.
+The first could have been mended by giving up on pyarrow, but not the second: a whole file followed by a harmless exception, and a half that outlives its handler, make the same calls and raise the same exceptions.
+One of the two must be misjudged. A half comes of a program that has had an exception, and the version before it is kept; a whole file that is discarded is gone, from a program in which nothing failed. So the half is the lesser harm.
+
+**What is left** (`fsspec-dropped-file`) is listed in `docs/limits.md`. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows eight halves and three lost files, as expected failures.
+
+**Tests.** `python/tests/test_unclosed.py`, `test_dropped.py` and `test_unwinding.py`; `test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on. They run on Python 3.11.
+
+**Cost.** `finally: file.close()` after an exception no longer saves what was written. `fs.transaction` refuses a whole file that was left open. Beyond 16 MiB, each `write` is a system call.

@@ -1,7 +1,6 @@
-"""A file that is dropped may be a half. It is not published after an exception, nor where one could not be seen."""
+"""A file that is dropped may be a half. It is not published if it goes with an exception. See also unheard_exceptions.py."""
 
 import gc
-import gzip
 import io
 import json
 import subprocess
@@ -18,30 +17,8 @@ import varve
 pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 
 
-class Holder:
-    def __init__(self, file):
-        self.file = file
-
-    def __del__(self):
-        self.file.close()
-
-
-class Wrapper(io.RawIOBase):
-    def __init__(self, file):
-        self.file = file
-
-    def close(self):
-        self.file.close()
-
-
 def half(file):
     file.write("half" if isinstance(file, io.TextIOBase) else b"half")
-    return file
-
-
-def one_member(file):
-    with gzip.open(file, "wb") as member:
-        member.write(b"first")
     return file
 
 
@@ -73,36 +50,31 @@ UNCLOSED = {
     "buffered": lambda url: half(io.BufferedWriter(opened(url))),
     "compressed": lambda url: half(opened(url, compression="gzip")),
     "compressed text": lambda url: half(opened(url, "w", compression="zip")),
-    "between members": lambda url: one_member(opened(url)),
     "zip": lambda url: one_entry(zipfile.ZipFile(opened(url), "w")),
     "zip file system": zip_file_system,
     "parquet": lambda url: one_row_group(opened(url)),
-    "another's finalizer": lambda url: Holder(half(opened(url))),
-    "another's wrapper": lambda url: Wrapper(half(opened(url))),
     "cached text": lambda url: half(opened(f"simplecache::{url}", "w")),
-    "cached, another's finalizer": lambda url: Holder(half(opened(f"simplecache::{url}"))),
 }
 
 
-@pytest.mark.parametrize("in_cycle", [False, True])
 @pytest.mark.parametrize("writer", UNCLOSED)
-def test_a_file_that_outlives_the_exception_that_cut_it_short_is_not_published(client, ns, writer, in_cycle, recwarn):
-    with suppress(ZeroDivisionError):
-        held = [UNCLOSED[writer](f"varve://{ns}/a")]
+def test_a_file_that_goes_with_the_exception_that_cut_it_short_is_not_published(client, ns, writer, recwarn):
+    def job():
+        _held = UNCLOSED[writer](f"varve://{ns}/a")
         raise ZeroDivisionError
-    if in_cycle:
-        held.append(held)
-    del held
+
+    with suppress(ZeroDivisionError):
+        job()
     gc.collect()
     assert client.namespace(ns).head == 0
     assert any(f"{ns}/a was not published" in str(warning.message) for warning in recwarn)
 
 
 @pytest.mark.parametrize("mode", ["w", "wb"])
-def test_a_job_that_ends_without_closing_its_file_is_told(client, ns, mode):
+def test_a_job_that_ends_without_closing_its_file_is_told_if_that_is_lost(client, ns, mode):
     job = f"import fsspec; file = fsspec.filesystem('varve').open('{ns}/a', '{mode}')"
-    assert b"was not published" in subprocess.run([sys.executable, "-c", job], capture_output=True).stderr
-    assert client.namespace(ns).head == 0
+    said = subprocess.run([sys.executable, "-c", job], capture_output=True).stderr
+    assert (f"RuntimeWarning: {ns}/a was".encode() in said) == (client.namespace(ns).head == 0)
 
 
 @pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
@@ -165,11 +137,16 @@ def test_a_cache_s_transaction_with_a_file_that_was_not_closed_commits_nothing(c
     assert [file.path for file in client.ls(ns)] == ["closed"]
 
 
+def given_up(opener):
+    with suppress(TypeError):
+        json.dump(["half", object()], opener())
+
+
 @pytest.mark.filterwarnings("ignore:.*was not published")
-@pytest.mark.parametrize("leave", [lambda file: half(file), lambda file: json.dump(1, file)], ids=["open", "dropped"])
+@pytest.mark.parametrize("leave", [lambda opener: half(opener()), given_up], ids=["open", "dropped"])
 def test_a_transaction_with_a_file_that_was_not_closed_commits_nothing(client, ns, leave):
     fs, held = fsspec.filesystem("varve"), []
     with pytest.raises(varve.Invalid, match="was not closed"), fs.transaction:
         fs.pipe(f"{ns}/whole", b"")
-        held.append(leave(fs.open(f"{ns}/a", "w")))
+        held.append(leave(lambda: fs.open(f"{ns}/a", "w")))
     assert (client.namespace(ns).head, client.namespace(ns).transactions) == (0, 0)

@@ -107,3 +107,36 @@ def test_an_append_to_several_files_through_a_cache_replaces_none(client, ns):
     with pytest.raises(varve.Conflict), fsspec.open_files([f"simplecache::varve://{ns}/log"], "ab") as files:
         files[0].write(b"2")  # The cache has not fetched what is there.
     assert client.read(f"{ns}/log") == b"1"
+
+
+def test_an_append_to_several_files_through_a_cache_is_applied_once(client, ns, monkeypatch):
+    opened = fsspec.open_files([f"simplecache::varve://{ns}/log"], "ab")
+    publish = opened.fs.fs.client.publish
+
+    def append_after(*arguments, **options):
+        publish(*arguments, **options)
+        client.put(f"{ns}/log", b"12")
+
+    monkeypatch.setattr(opened.fs.fs.client, "publish", append_after)
+    with opened as files:
+        files[0].write(b"1")
+    assert (client.read(f"{ns}/log"), client.namespace(ns).head) == (b"12", 2)
+
+
+@pytest.mark.parametrize(("mode", "layered"), [("ab", True), ("r+b", False)])
+def test_a_change_to_a_cache_s_old_copy_undoes_no_other(client, fs, ns, mode, layered):
+    beneath, path = (fsspec.filesystem("dir", path=ns, fs=fs), "log") if layered else (fs, f"{ns}/log")
+    cache = fsspec.filesystem("simplecache", fs=beneath, skip_instance_cache=True)
+
+    def append(data):
+        with cache.open(path, mode) as file:
+            file.seek(0, 2)
+            file.write(data)
+
+    client.put(f"{ns}/log", b"")
+    append(b"1")
+    client.put(f"{ns}/log", b"12")
+    with pytest.raises(varve.Conflict):
+        append(b"3")
+    append(b"3")
+    assert client.read(f"{ns}/log") == b"123"

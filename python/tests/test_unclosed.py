@@ -1,15 +1,17 @@
 """Most libraries do not close the file that they are given. It must be published all the same, unless they have failed."""
 
-import gc
 import gzip
 import io
 import json
 import pickle
 import sys
 import tarfile
+import weakref
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from operator import methodcaller
 
 import fsspec
 import numpy
@@ -18,8 +20,6 @@ import pyarrow.csv
 import pyarrow.parquet
 import pytest
 from pyarrow.fs import FSSpecHandler, PyFileSystem
-
-import varve
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*was not published")
 
@@ -104,38 +104,62 @@ def stream_in_a_variable(fs, path):
     file.writelines(broken_off())
 
 
-def stream_that_outlives_its_handler(fs, path):
+def test_a_stream_whose_destructor_closes_it_after_a_failure_is_not_published(client, fs, ns):
     with suppress(ZeroDivisionError):
-        file = stream(fs, path, compression="gzip")
-        file.writelines(broken_off())
+        stream_in_a_variable(fs, f"{ns}/a")
+    assert client.namespace(ns).head == 0
 
 
-def in_another_thread(fs, path):
-    file = fs.open(path, "wb")
-    with ThreadPoolExecutor() as pool:
-        pool.submit(file.writelines, broken_off())
+def by_a_stack(file):
+    with ExitStack() as stack:
+        stack.callback(file.close)
 
 
-HALF = {
-    # These drop the file before their exception shows.
-    "pickle": lambda fs, path: pickle.dump([bytes(100_000), lambda: 1], fs.open(path, "wb")),
-    "lines": lambda fs, path: fs.open(path, "wb").writelines(broken_off()),
-    "cached lines": lambda _, path: fsspec.open(f"simplecache::varve://{path}", "w").open().writelines(["half", 1]),
-    "arrow's argument": lambda fs, path: pyarrow.csv.write_csv("no table", stream(fs, path, compression="gzip")),
-    "arrow's variable": stream_in_a_variable,
-    "arrow's, after its handler": stream_that_outlives_its_handler,
-    "another thread": in_another_thread,
+CLOSERS = {
+    "partial": lambda file: partial(file.close)(),
+    "map": lambda file: list(map(methodcaller("close"), [file])),
+    "stack": by_a_stack,
+    "finalize": lambda file: weakref.finalize(file, file.close)(),
 }
 
 
-@pytest.mark.parametrize("writer", HALF)
-def test_a_file_whose_writer_has_failed_is_not_published(client, fs, ns, writer):
-    def job():
-        with suppress(ZeroDivisionError, TypeError, AttributeError, pickle.PicklingError):
-            HALF[writer](fs, f"{ns}/a")
+@pytest.mark.parametrize("closer", CLOSERS)
+def test_a_close_by_any_route_publishes_after_an_exception_that_was_handled(client, fs, ns, closer):
+    files = [fs.open(f"{ns}/a", "wb"), fs.open(f"{ns}/b", "w"), stream(fs, f"{ns}/c", buffer_size=99)]
+    with suppress(ZeroDivisionError):
+        raise ZeroDivisionError
+    for file in files:
+        CLOSERS[closer](file)
+    assert [file.path for file in client.ls(ns)] == list("abc")
 
-    job()
+
+def test_a_whole_file_is_published_though_an_exception_was_handled_or_another_thread_wrote_it(client, fs, ns):
+    handled, threaded = fs.open(f"{ns}/a", "wb"), fs.open(f"{ns}/b", "wb")
+    with suppress(ZeroDivisionError):
+        raise ZeroDivisionError
+    handled.write(b"whole")
+    with ThreadPoolExecutor() as pool:
+        pool.submit(threaded.write, b"whole")
+    del handled, threaded
+    assert [client.read(f"{ns}/{name}") for name in "ab"] == [b"whole", b"whole"]
+
+
+def test_a_file_is_not_published_after_an_exception_that_never_reached_its_opener(client, fs, ns):
+    def write(file):
+        file.writelines(broken_off())
+
+    def run(files):
+        with suppress(ZeroDivisionError):
+            write(files.pop())
+
+    run([fs.open(f"{ns}/a", "wb")])
     assert client.namespace(ns).head == 0
+
+
+def test_a_file_that_is_only_opened_does_not_empty_the_old_one(client, fs, ns):
+    client.put(f"{ns}/a", b"old")
+    fs.open(f"{ns}/a", "wb")
+    assert client.read(f"{ns}/a") == b"old"
 
 
 def test_an_exception_that_was_handled_does_not_keep_a_file_from_being_closed(client, fs, ns):
@@ -149,9 +173,11 @@ def test_an_exception_that_was_handled_does_not_keep_a_file_from_being_closed(cl
     assert [file.path for file in client.ls(ns)] == list("abcde")
 
 
-def test_the_writer_hears_if_a_dropped_file_cannot_be_published(fs, ns):
-    with pytest.raises(varve.NotFound):
-        fs.open(f"{ns}-not/a", "wb").write(b"1")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("through", ["", "simplecache::"])
+def test_a_dropped_file_that_cannot_be_published_warns(ns, through):
+    with pytest.warns(RuntimeWarning, match="NotFound"):
+        json.dump(1, fsspec.open(f"{through}varve://{ns}-not/a", "w").open())
 
 
 def test_a_look_up_that_finds_nothing_does_not_keep_its_caller_s_file_open(client, fs, ns):
@@ -163,28 +189,18 @@ def test_a_look_up_that_finds_nothing_does_not_keep_its_caller_s_file_open(clien
     assert client.read(f"{ns}/a") == b"0"
 
 
-def test_a_thread_is_traced_only_while_a_file_is_open_outside_a_block(client, fs, ns):
-    def traced():
-        return sys.gettrace() is not None
-
-    gc.collect()  # Other tests have left files open.
-    with fs.open(f"{ns}/a", "w"), fsspec.open(f"varve://{ns}/b", "wb"), fsspec.open(f"simplecache::varve://{ns}/c", "wb"):
-        assert not traced()
+def test_an_open_file_does_not_have_its_thread_traced(fs, ns):
+    before = sys.gettrace()
     file = fs.open(f"{ns}/a", "w")
-    assert traced()
+    assert sys.gettrace() is before
     file.close()
-    assert not traced()
 
 
-def test_a_debugger_keeps_its_trace_function(client, fs, ns):
-    sys.settrace(debugger := lambda *_: None)
+def test_a_debugger_changes_nothing(client, fs, ns):
+    before = sys.gettrace()
+    sys.settrace(lambda *_: None)
     try:
-        with pytest.warns(RuntimeWarning, match="was not published"):
-            fs.open(f"{ns}/a", "wb").write(b"nobody can tell")
-        fs.open(f"{ns}/b", "wb").close()
-        assert sys.gettrace() is debugger
+        json.dump(1, fs.open(f"{ns}/a", "w"))
     finally:
-        sys.settrace(None)
-    with pytest.raises(varve.NotFound):
-        client.stat(f"{ns}/a")
-    assert client.read(f"{ns}/b") == b""
+        sys.settrace(before)
+    assert client.read(f"{ns}/a") == b"1"

@@ -1,6 +1,7 @@
 package python
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,8 +18,24 @@ func TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear(t *test
 	if err != nil {
 		t.Fatalf("%v\n%s", err, &said)
 	}
-	knownbug.Expect(t, "fsspec-dropped-file", strings.Contains(string(published), "swallowed half\n"),
-		"a file that is never closed is published in part if the function that it was handed to swallows its own exception")
-	knownbug.Expect(t, "fsspec-dropped-file", !strings.Contains(string(published), "collected whole\n"),
-		"a whole file that is never closed is discarded, with only a warning, if it is left to the collector")
+	names := strings.Fields(string(published))
+	for name, how := range map[string]string{
+		"outlived":  "it outlives the handler of the exception that cut it short",
+		"arrow":     "pyarrow's stream outlives that handler, and its destructor closes the file",
+		"argument":  "it is the argument of a function outside Python, which drops it before its exception shows",
+		"members":   "an exception comes between two compressed members",
+		"finalizer": "somebody's finalizer closes it after an exception",
+		"thread":    "the exception stays in another thread's future",
+		"generator": "the generator that was writing it is abandoned",
+		"quit":      "the job ends with sys.exit(1)",
+	} {
+		knownbug.Expect(t, "fsspec-dropped-file", slices.Contains(names, name), "a file that is never closed is published in part if "+how)
+	}
+	for name, how := range map[string]string{
+		"collected": "it is a text file that is left to the collector",
+		"cached":    "it is a binary file of one of fsspec's caches",
+		"exit":      "it is left to Python's exit, in a job that has made no request before",
+	} {
+		knownbug.Expect(t, "fsspec-dropped-file", !slices.Contains(names, name), "a whole file that is never closed is lost if "+how)
+	}
 }

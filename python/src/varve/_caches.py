@@ -7,28 +7,33 @@ import hashlib
 import os
 import sys
 import weakref
-from contextlib import suppress
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
 from fsspec.implementations.cached import LocalTempFile
 
-from ._unwinding import Circumstances, check_noticeable, warn_unfinished
-from ._watch import Watch
+from ._unwinding import check_noticeable, releases_exception, warn_of_failure, warn_unfinished
 from .errors import Invalid
 
 
 @dataclass
 class _Notes:
-    opened: Circumstances
-    #: Only a file that is on its way to Varve has one.
-    watch: Watch | None
+    #: What was being handled when it was opened. A handler may write a whole file of its own.
+    handled: BaseException | None
     #: What has cut it short.
     exception: BaseException | None = None
     dropped: bool = False
+    #: Whether a finalizer is closing it, so that nobody would hear of a failure.
+    unheard: bool = False
     uploaded: bool = False
-    #: The digest of what it appends to.
+    #: The digest of what it appends to, or changes.
     base: bytes | None = None
+    appended: bool = False
+
+    def note_end(self) -> None:
+        exception = sys.exc_info()[1]
+        self.exception = None if exception is self.handled else exception
 
 
 _files: "weakref.WeakValueDictionary[str, Any]" = weakref.WeakValueDictionary()
@@ -37,63 +42,39 @@ _open_plainly, _close_plainly = LocalTempFile.__init__, LocalTempFile.close
 
 def _open(file: Any, *arguments: Any, **options: Any) -> None:
     _open_plainly(file, *arguments, **options)
-    file._varve, _files[file.fn] = _Notes(Circumstances(), _watch_over(file)), file
-    if "a" in file.mode and _is_for_varve(file):
+    if not _is_for_varve(file.fs):
+        return
+    file._varve, _files[file.fn] = _Notes(sys.exc_info()[1]), file
+    # One that is unpickled has the mode r+ too, but goes on with a new file. Only the caches give `fn` by name.
+    if "a" in file.mode or "r" in file.mode and "fn" in options:
         file._varve.base = _digest_local(file.fn)
 
 
-def _is_for_varve(file: Any) -> bool:
-    return "varve" in (getattr(fs, "protocol", None) for fs in (file.fs, getattr(file.fs, "fs", None)))
-
-
-def _watch_over(file: Any) -> Watch | None:
-    if not _is_for_varve(file):
-        return None
-    weakref.finalize(file, (watch := Watch()).end)
-    return watch
+def _is_for_varve(fs: Any) -> bool:
+    """Other layers, such as `dir::`, may lie between."""
+    while fs is not None and getattr(fs, "protocol", None) != "varve":
+        fs = getattr(fs, "fs", None)
+    return fs is not None
 
 
 def _dealloc_warn(file: Any, wrapper: object) -> None:
     """Python's own wrappers call this when they are dropped, before they close the file."""
     if notes := vars(file).get("_varve"):
-        notes.dropped = True
+        notes.dropped, notes.unheard = releases_exception(), True
     file.fh._dealloc_warn(wrapper)
 
 
-def _flush(file: Any) -> None:
-    if notes := vars(file).get("_varve"):
-        notes.opened.note_flush(sys._getframe().f_back)
-    file.fh.flush()
-
-
 def _close(file: Any) -> None:
-    if (notes := vars(file).get("_varve")) and not file.closed:
-        notes.exception = notes.opened.exception()
-        notes.dropped |= notes.opened.dropped()
-        collected = _files.get(file.fn) is not file  # The collector clears weak references before it runs finalizers.
-        _files[file.fn] = file
-        if notes.dropped and notes.watch and file.autocommit and not collected:
-            notes.opened.judge_drop(notes.watch, sys._getframe().f_back, lambda whole: _settle(file, whole))
-        else:
-            _finish(file, notes.dropped)
-    else:
+    if not (notes := vars(file).get("_varve")) or file.closed:
+        _close_plainly(file)
+        return
+    notes.note_end()
+    _files[file.fn] = file
+    with warn_of_failure(file.path, notes.unheard and not notes.dropped):
         _close_plainly(file)
 
 
-def _settle(file: Any, whole: bool) -> None:
-    with suppress(*() if whole else (Invalid,)):  # It has warned, and the writer is to hear its own exception.
-        _finish(file, not whole)
-
-
-def _finish(file: Any, cut_short: bool) -> None:
-    file._varve.dropped = cut_short
-    if file._varve.watch:
-        file._varve.watch.end()
-    _close_plainly(file)
-
-
-LocalTempFile.__init__, LocalTempFile.flush, LocalTempFile.close = _open, _flush, _close
-LocalTempFile._dealloc_warn = _dealloc_warn
+LocalTempFile.__init__, LocalTempFile.close, LocalTempFile._dealloc_warn = _open, _close, _dealloc_warn
 
 
 def digest(file: Any) -> bytes:
@@ -108,14 +89,27 @@ def _digest_local(local: str) -> bytes:
         return digest(file)
 
 
-def appended_to(local: str) -> bytes | None:
-    """The digest of the cache's copy, if a local file is an append to that. The copy may be old, or never have been fetched."""
-    if (file := _files.get(local)) is None or (base := file._varve.base) is None:
+@dataclass
+class Append:
+    """A local file that goes on from the cache's copy. That copy may be old, or never have been fetched."""
+
+    base: bytes
+    #: Whether it has been published already, just as it is. Those of `open_files` are uploaded twice.
+    done: bool
+    note_published: Callable[[], None]
+
+
+def appended_to(local: str) -> Append | None:
+    if (file := _files.get(local)) is None or (notes := file._varve).base is None:
         return None
-    if not file.closed:  # It will be uploaded again.
+    if not file.closed:
         file.fh.flush()
-        file._varve.base = _digest_local(local)
-    return bytes(base)
+    now = _digest_local(local)
+
+    def note_published() -> None:
+        notes.base, notes.appended = now, True
+
+    return Append(notes.base, notes.appended and now == notes.base, note_published)
 
 
 def check_whole(local: str, path: str) -> bool:
@@ -124,7 +118,7 @@ def check_whole(local: str, path: str) -> bool:
         return False
     notes = file._varve
     if not file.closed:  # Those of `open_files` are uploaded first, without what they still buffer, and again when closed.
-        notes.exception = notes.opened.exception()
+        notes.note_end()
         notes.dropped |= not file.autocommit  # It is the end of the cache's transaction.
         file.fh.flush()
     if notes.exception is None and not notes.dropped:

@@ -10,7 +10,6 @@ import weakref
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
-from types import FrameType
 from typing import Any
 
 import fsspec.spec
@@ -19,8 +18,7 @@ from fsspec.compression import compr
 
 from ._publish import commit_options
 from ._sources import SPOOL_BYTES
-from ._unwinding import Circumstances, check_noticeable, warn_unfinished
-from ._watch import Watch, may_be_a_destructor
+from ._unwinding import check_noticeable, ends_compressor, releases_exception, warn_of_failure, warn_unfinished
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
@@ -72,20 +70,22 @@ class FileToWrite(io.BufferedIOBase):
     """It gathers its bytes locally, so a writer may seek and an upload can be repeated, and publishes them when it is closed.
 
     A wrapper closes it in the same way after an exception as without one. So it looks for itself whether one is being
-    handled that was not when it was opened, and then publishes nothing. A finalizer's `close` does not count. A file that
-    is only dropped is published if its watch has seen that no exception came.
+    handled that was not when it was opened, and then publishes nothing.
     """
 
     def __init__(self, path: str, mode: str, publish: Callable[[Any], None], deferred: bool) -> None:
         self.path, self.mode, self._deferred, self._pid = path, mode, deferred, os.getpid()
         self._publish: Callable[[Any], None] | None = publish
         self._spool = tempfile.SpooledTemporaryFile(SPOOL_BYTES)  # noqa: SIM115
-        self._opened, self._fatal = Circumstances(), getattr(sys, "last_value", None)
-        self._watch = Watch()
-        #: The instruction that has last dropped a wrapper. A `close` from there is that wrapper's.
-        self._wrapper_dropped: tuple[int, int] | None = None
+        self._handled, self._fatal = sys.exc_info()[1], getattr(sys, "last_value", None)
+        #: Whether it is worth publishing if it is only dropped: it was last used while all was well.
+        self._sound = False
+        #: Whether a compressor has written its end, so that a later exception has not cut it short.
+        self._ended = False
         #: Whether it was discarded for want of a `close`.
         self.dropped = False
+        #: Whether a finalizer is closing it, so that nobody would hear of a failure.
+        self._unheard = False
         #: What its writer holds, if that is a wrapper with a buffer of its own.
         self.wrapper: Callable[[], Any] | None = None
         _open_files.add(self)
@@ -99,25 +99,19 @@ class FileToWrite(io.BufferedIOBase):
     def write(self, data: Any) -> int:
         if self.closed:
             raise Invalid("the file is closed")
-        self._watch.note_write()
         try:
             count = self._spool.write(data)
             self._spool.flush()  # Or a forked child would write its copy of the buffer too.
         except OSError:
             self.discard()  # A wrapper whose last flush fails closes it all the same.
             raise
+        self._sound, self._ended = self._exception() is None, ends_compressor(sys._getframe().f_back)
         return count
-
-    def flush(self) -> None:
-        self._opened.note_flush(sys._getframe().f_back)
-        super().flush()
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         return self._spool.seek(offset, whence)
 
     def __exit__(self, kind: type[BaseException] | None, exception: BaseException | None, _: object) -> None:
-        if kind is None and not self.closed and self._opened.dropped():
-            return
         if kind is None:
             self._close()
         elif not self.closed:
@@ -127,49 +121,47 @@ class FileToWrite(io.BufferedIOBase):
             self.discard()
 
     def __del__(self) -> None:
-        if self.closed:
-            self.discard()
-        # The collector has cleared its weak references, and may not yet have come to a wrapper that holds its last bytes.
-        elif self not in _open_files or self._pid != os.getpid():
-            self._give_up()
-        else:
-            self._opened.judge_drop(self._watch, sys._getframe(), self._settle)
+        # The compressors of fsspec's OpenFile never close the file beneath them. One that is collected before its wrapper
+        # lacks what that still holds.
+        self._sound &= self.wrapper is None
+        self._dealloc_warn(self)
+        self._close()
 
-    def _settle(self, whole: bool) -> None:
-        if not self.closed:
-            (self._close if whole else self._give_up)()
-
-    def _dealloc_warn(self, _: object) -> None:
+    def _dealloc_warn(self, dropped: object) -> None:
         """Python's own wrappers call this when they are dropped, before they flush and close it."""
-        self._wrapper_dropped = _place(_caller())
+        if self.closed:
+            return
+        self._unheard = True
+        if self._pid != os.getpid():  # A forked child must not publish its parent's half.
+            self.discard()
+        elif dropped is self and not self._sound or self._exception() or not self._ended and releases_exception():
+            self._give_up()
+
+    def _exception(self) -> BaseException | None:
+        exception = sys.exc_info()[1]
+        return None if exception is self._handled else exception
 
     def _give_up(self) -> None:
         self.discard()
         self.dropped = True
-        if self._pid == os.getpid():  # A forked child has only let go of its parent's file.
-            warn_unfinished(self.path)
+        warn_unfinished(self.path)
 
     def close(self) -> None:
-        caller, dropped_at, self._wrapper_dropped = _caller(), self._wrapper_dropped, None
-        if not self.closed and (dropped_at == _place(caller) or self._opened.dropped()):
-            return  # It is left to its own block, its writer, or its own finalizer.
-        if not self.closed and (exception := self._opened.exception()) is not None:
+        if not self.closed and (exception := self._exception()) is not None:
             self.discard()
             check_noticeable(exception, self.path)
             # From a `with` block it goes on as it would have. One who closes the file in a handler must not think it saved.
             raise exception
-        if not self.closed and self._watch.sees_all() and may_be_a_destructor(caller):
-            self._watch.decide(caller, self._settle)
-            if self.closed:
-                raise Invalid(f"{self.path} was not published, since it may be a destructor that closes it, after an exception")
-        else:
-            self._close()
+        # No writer calls anything just as it leaves a handler. It is a destructor, such as that of one of pyarrow's streams.
+        if not self.closed and not self._ended and releases_exception():
+            self._give_up()
+        self._close()
 
     def _close(self) -> None:
-        self._watch.end()
         super().close()
         if not self._deferred:
-            self.commit()
+            with warn_of_failure(self.path, self._unheard):
+                self.commit()
 
     def commit(self) -> None:
         try:
@@ -182,21 +174,9 @@ class FileToWrite(io.BufferedIOBase):
             self.discard()
 
     def discard(self) -> None:
-        self._watch.end()
-        self._publish = None
+        self._publish = self._handled = None
         self._spool.close()
         super().close()
-
-
-def _caller() -> FrameType | None:
-    frame: FrameType | None = sys._getframe()
-    while frame is not None and frame.f_globals is globals():
-        frame = frame.f_back
-    return frame
-
-
-def _place(frame: FrameType | None) -> tuple[int, int]:
-    return (id(frame), frame.f_lasti) if frame else (0, 0)
 
 
 _open_files: "weakref.WeakSet[FileToWrite]" = weakref.WeakSet()
@@ -204,7 +184,7 @@ _open_files: "weakref.WeakSet[FileToWrite]" = weakref.WeakSet()
 
 @atexit.register
 def _drop_files_if_dying() -> None:
-    """Another handler may be about to close them, although Python is ending because of an exception."""
+    """Python is about to close them, even if it is ending because of an exception."""
     for file in list(_open_files):
         if not file.closed and getattr(sys, "last_value", None) is not file._fatal:
             file._give_up()

@@ -1,11 +1,12 @@
-"""How a file is cut short: by an exception, or by being dropped. Either way it is closed, just as a whole one is."""
+"""Exceptions that cut a file short. Some are never passed on to the library, and it must find them on the stack."""
 
+import dis
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Iterator
+from contextlib import contextmanager
 from types import FrameType
 
-from ._watch import Watch
 from .errors import Invalid
 
 
@@ -18,49 +19,52 @@ def check_noticeable(exception: BaseException | None, path: str) -> None:
 
 def warn_unfinished(path: str) -> None:
     """There is nobody to raise to when a file is dropped."""
-    warnings.warn(f"{path} was not published, since its writer did not close it", RuntimeWarning, stacklevel=1)
+    warnings.warn(f"{path} was not published, since its writer did not finish it", RuntimeWarning, stacklevel=1)
 
 
-class Circumstances:
-    """What was going on when a file was opened. A handler or a finalizer may write a whole file of its own."""
-
-    def __init__(self) -> None:
-        self._handled, self._finalizer, self._zip_ended = sys.exc_info()[1], _finalizer(sys._getframe()), False
-
-    def exception(self) -> BaseException | None:
-        """The one that is being handled, if it came later."""
-        exception = sys.exc_info()[1]
-        return None if exception is self._handled else exception
-
-    def dropped(self) -> bool:
-        """Whether it is a finalizer that closes the file, and not its writer."""
-        frame = _finalizer(sys._getframe())
-        if frame is None or frame is self._finalizer:
-            return False
-        # fsspec's file system for zip files leaves that to its finalizer, even if it has been closed itself.
-        return not (self._zip_ended and _module(frame) == "fsspec.implementations.zip")
-
-    def judge_drop(self, watch: Watch, dropper: FrameType | None, settle: Callable[[bool], None]) -> None:
-        """Has `settle` told whether a file that a finalizer has just let go of is whole."""
-        while (finalizer := _finalizer(dropper)) is not None and finalizer is not self._finalizer:
-            dropper = finalizer.f_back
-        watch.decide(dropper if self.exception() is None and not sys.is_finalizing() else None, settle)
-
-    def note_flush(self, caller: FrameType | None) -> None:
-        if caller is not None and _module(caller) == "zipfile":  # That is its last step.
-            self._zip_ended = _finalizer(caller) is self._finalizer and self.exception() is None
+@contextmanager
+def warn_of_failure(path: str, dropped: bool) -> Iterator[None]:
+    """The finalizer of Python's wrappers swallows whatever their file's `close` raises."""
+    try:
+        yield
+    except Exception as failure:
+        if dropped:
+            warnings.warn(f"{path} was never closed, and publishing it raised {failure!r}", RuntimeWarning, stacklevel=1)
+        raise
 
 
-def _finalizer(frame: FrameType | None) -> FrameType | None:
-    """The frame in which Python is disposing of an object, if that is what has led here."""
-    while frame is not None:
-        # The base of Python's files has a finalizer with no frame. It marks the file, and calls its `close`.
-        name = frame.f_code.co_name
-        if name == "__del__" or name == "close" and "_finalizing" in getattr(frame.f_locals.get("self"), "__dict__", ()):
-            return frame
+def releases_exception() -> bool:
+    """Whether the caller's own code is just leaving a handler. What is dropped then was held by the frames that had failed."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and _module(frame).partition(".")[0] in ("varve", "fsspec", *_COMPRESSORS):
         frame = frame.f_back
-    return None
+    if frame is None or not dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith(("POP_EXCEPT", "STORE_")):
+        return False  # Every `close` asks, and to read all of a long function is slow.
+    last = _instructions(frame)[-3:]
+    # With `except … as name`, it is the name that lets go last.
+    return last[-1:] == ["POP_EXCEPT"] or last[:2] == ["POP_EXCEPT", "LOAD_CONST"] and last[-1].startswith("STORE_")
+
+
+def ends_compressor(writer: FrameType | None) -> bool:
+    """Whether a write is of one that its caller closes. The file beneath is then whole, though it is left to be dropped."""
+    while writer is not None and _module(writer) in _COMPRESSORS:
+        if writer.f_code.co_name == "close":
+            return not releases_exception()
+        writer = writer.f_back
+    return False
+
+
+_COMPRESSORS = ("gzip", "bz2", "lzma", "zipfile", "tarfile")
 
 
 def _module(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__", ""))
+
+
+def _instructions(frame: FrameType) -> list[str]:
+    """Their names, up to the one that it is carrying out."""
+    return [
+        each.opname
+        for each in dis.get_instructions(frame.f_code)
+        if each.offset <= frame.f_lasti and each.opname != "EXTENDED_ARG"
+    ]

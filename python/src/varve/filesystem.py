@@ -175,18 +175,21 @@ class VarveFileSystem(AbstractFileSystem):
 
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
         os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
-        base = appended_to(lpath)
+        append = appended_to(lpath)
         if check_whole(lpath, rpath):
             mode = "create"
-        if base is not None:
+        if append is not None and append.done:
+            return  # To check it again could call it a conflict, although it has been applied.
+        if append is not None:
             at = self._locate(rpath, write=True)
             condition, old = self._find_old(at)
             with old or io.BytesIO() as content:
-                if digest(content) != base:
+                if digest(content) != append.base:
                     os.remove(lpath)  # So the next attempt begins with what is there.
                     raise Conflict(f"{at} is not what the cache has appended to; nothing was applied")
             with self._bulk(callback) as call:
                 call.changes[at.with_path("")].append(_put(at, Path(lpath), options, **condition))
+                call.exits.push(lambda failure, *_: None if failure else append.note_published())
         elif not os.path.isdir(lpath):
             self.pipe_file(rpath, Path(lpath), mode, callback, **options)
 
