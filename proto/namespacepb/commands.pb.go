@@ -1840,8 +1840,10 @@ func (x *CreateSnapshot) GetRef() string {
 }
 
 type DeleteSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Has the result give `removed_snapshot`. Older entries lack it, and their results are recorded as they were.
+	SayRemoved    bool `protobuf:"varint,275,opt,name=say_removed,json=sayRemoved,proto3" json:"say_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1881,6 +1883,13 @@ func (x *DeleteSnapshot) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteSnapshot) GetSayRemoved() bool {
+	if x != nil {
+		return x.SayRemoved
+	}
+	return false
 }
 
 // Reserve opens a lease, or renews one, and sees to its budget.
@@ -2172,9 +2181,11 @@ type Result struct {
 	// For Batch: one for each command that was tried. The rest did not fit in the entry's work.
 	Results []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
 	// For Swap: some block has stayed where it was, since only its old pack survives the loss of a zone.
-	HeldBack      bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeldBack bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	// For DeleteSnapshot: the name, if that snapshot is removed, now or since before. Settle must not say so until every replica has heard.
+	RemovedSnapshot string `protobuf:"bytes,275,opt,name=removed_snapshot,json=removedSnapshot,proto3" json:"removed_snapshot,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -2296,6 +2307,13 @@ func (x *Result) GetHeldBack() bool {
 		return x.HeldBack
 	}
 	return false
+}
+
+func (x *Result) GetRemovedSnapshot() string {
+	if x != nil {
+		return x.RemovedSnapshot
+	}
+	return ""
 }
 
 type Refusal struct {
@@ -5017,7 +5035,9 @@ type Counted struct {
 	// Every scheme that some pack has. A commit may ask for its own, and a change of the settings leaves old packs as they are.
 	Schemes []*varvepb.Scheme `protobuf:"bytes,65,rep,name=schemes,proto3" json:"schemes,omitempty"`
 	// The zones that its log has been told of are too few for one of its packs' schemes. The map may have more by now.
-	TooFewZones   bool `protobuf:"varint,225,opt,name=too_few_zones,json=tooFewZones,proto3" json:"too_few_zones,omitempty"`
+	TooFewZones bool `protobuf:"varint,225,opt,name=too_few_zones,json=tooFewZones,proto3" json:"too_few_zones,omitempty"`
+	// The last command that the replica has applied, by which the newer of two counts is known.
+	Applied       uint64 `protobuf:"varint,311,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5190,6 +5210,13 @@ func (x *Counted) GetTooFewZones() bool {
 		return x.TooFewZones
 	}
 	return false
+}
+
+func (x *Counted) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
 }
 
 // FindCall asks after a call that goes by its name alone.
@@ -5429,9 +5456,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Settle\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\tR\x03ref\"$\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\"F\n" +
 	"\x0eDeleteSnapshot\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xdc\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vsay_removed\x18\x93\x02 \x01(\bR\n" +
+	"sayRemoved\"\xdc\x01\n" +
 	"\aReserve\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x1d\n" +
@@ -5453,7 +5482,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\x97\x04\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xc3\x04\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -5468,7 +5497,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06header\x18\x05 \x01(\v2\x17.varve.namespace.HeaderR\x06header\x121\n" +
 	"\x14refused_replacements\x18\b \x03(\tR\x13refusedReplacements\x121\n" +
 	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\x12\x1c\n" +
-	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\"G\n" +
+	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\x12*\n" +
+	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xaa\t\n" +
@@ -5722,7 +5752,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
 	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x121\n" +
-	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\"\xbc\x05\n" +
+	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\"\xd7\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -5748,7 +5778,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\fleast_margin\x18\x18 \x01(\x11H\x00R\vleastMargin\x88\x01\x01\x12%\n" +
 	"\x0emissing_shards\x18\x19 \x01(\x04R\rmissingShards\x12*\n" +
 	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12#\n" +
-	"\rtoo_few_zones\x18\xe1\x01 \x01(\bR\vtooFewZonesB\x0f\n" +
+	"\rtoo_few_zones\x18\xe1\x01 \x01(\bR\vtooFewZones\x12\x19\n" +
+	"\aapplied\x18\xb7\x02 \x01(\x04R\aappliedB\x0f\n" +
 	"\r_least_marginJ\x04\b\x03\x10\x04\"R\n" +
 	"\bFindCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x122\n" +

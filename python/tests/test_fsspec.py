@@ -1,6 +1,7 @@
 import os
 import pickle
 import posixpath
+from contextlib import suppress
 
 import fsspec
 import pandas
@@ -73,6 +74,12 @@ def test_a_transaction_is_one_commit_and_reads_its_own_writes(client, fs, ns):
         assert client.namespace(ns).head == 1
     assert (txn.version, next(client.log(ns)).message) == (2, "all at once")
     assert fs.find(ns) == [f"{ns}/a", f"{ns}/d/moved", f"{ns}/e"]
+
+
+def test_get_fails_if_it_cannot_save_both_a_file_and_its_folder(fs, ns, tmp_path):
+    fs.pipe({f"{ns}/d/a": b"file", f"{ns}/d/a/b": b"inner"})
+    with pytest.raises((OSError, varve.VarveError)):
+        fs.get(f"{ns}/d", str(tmp_path / "d"), recursive=True)
 
 
 def test_a_transaction_that_fails_commits_nothing(client, fs, ns):
@@ -210,6 +217,20 @@ def test_a_job_that_overwrites_a_zarr_store_can_be_run_again(ns):
         fsspec.filesystem("varve").rm(f"{ns}/nothing", recursive=True)
 
 
+@pytest.mark.parametrize("folder", ["out", ""])
+def test_a_job_that_clears_its_folder_in_an_fs_transaction_can_be_run_again(fs, ns, folder):
+    def job():
+        with fs.transaction as txn:
+            txn.key = "job"
+            with suppress(FileNotFoundError):
+                fs.rm(f"{ns}/{folder}", recursive=True)
+            fs.pipe(f"{ns}/out/a", b"a")
+        return txn.version
+
+    assert [job(), job()] == [1, 1]
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
 def test_the_job_in_the_readme_can_be_run_again(ns):
     with open("../README.md") as readme:
         job = readme.read().split("```python\n")[1].split("```")[0].replace('"tiles"', repr(ns))
