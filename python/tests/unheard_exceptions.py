@@ -76,5 +76,13 @@ gc.collect()
 fsspec.open("simplecache::varve://unheard/cached", "wb").open().write(b"whole")
 subprocess.run([sys.executable, "-c", JOB + "f = fs.open('unheard/exit', 'wb'); f.write(b'whole')"], check=True)
 
+# Another bug: these two are one local file.
+first, second = (fsspec.open("simplecache::varve://unheard/shared", "wb").open() for _ in range(2))
+second.write(b"half")
+second.flush()
+first.close()
+if client.read("unheard/shared") == b"half":
+    print("mixed")
+
 for published in client.ls("unheard"):
     print(published.path)

@@ -38,4 +38,6 @@ func TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear(t *test
 	} {
 		knownbug.Expect(t, "fsspec-dropped-file", !slices.Contains(names, name), "a whole file that is never closed is lost if "+how)
 	}
+	knownbug.Expect(t, "fsspec-shared-cache", slices.Contains(names, "mixed"),
+		"of two who write one path through one of fsspec's caches, one publishes the other's unfinished bytes")
 }
