@@ -10,7 +10,9 @@ A store reports what it finds, so repair follows, and the stop is then allowed.
 A large node cannot be read within a request, and a bound would either miss losses or forbid every restart. So the reading outlasts the request (`admin/sounding.go`). After 20 s the answer is no, with the reason,
 and the next request to that gateway goes on waiting. It is dropped if nobody asks for five minutes. After a reading of over 2 s, the roll call and the rows are gone through again.
 
-What remains is a loss after a store has read its shard.
+**What remains** (`lost-after-reading`) is a loss that nobody notices after a store has read its shard. The second roll call sees a store that has crashed or fallen silent, and what has been reported, but looks at no shard.
+A last look at each shard's start would not be cheap, since it is a seek for each, would miss rot further on, and would leave the same gap behind itself. It was not built.
+`TestOkToStopMissesAShardThatIsLostUnnoticedAfterItWasRead` shows the yes as an expected failure.
 
 **Tests.** `TestOkToStopSeesALossThatNothingHasReported` and `TestOkToStopSeesALastCopyInAFallback` in `internal/fleet/admin`. Without the fix both allow the stop. `TestASoundingOutlastsARequestAndItsAnswerIsGivenOnce` is for the long reading, and `TestAStoreThatFailsAfterItHasReadItsShardsIsNotCountedOn` for the second roll call.
 

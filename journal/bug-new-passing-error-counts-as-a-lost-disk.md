@@ -11,6 +11,9 @@ and only one disk had gone back (P94).
 **Fix.** The first now waits two minutes, as the scrub does, before it gives anything up or asks to set it aside. The second answers with the end of its log, as a replica on a failed disk does,
 until the scrub finds that the error lasts. An error that outlasts that is a lost disk, and beside an unseen rollback it is [that limit](bug-new-emptied-beside-rolled-back.md).
 
+**What remains** (`long-read-error`) needs less than that limit does: one disk goes back, and the other only fails for a while. Until the error passes it is a bad sector to all who look, so to wait longer only moves the line,
+and to wait for good would have a cluster that restarts with one bad sector need an operator. `TestAReadErrorThatOutlastsThePatienceBesideAnUnseenRollbackLosesCommits` shows the loss as an expected failure.
+
 **Tests.** `TestAReadErrorThatPassesBesideAnUnseenRollbackLosesNoCommit` and `TestOneFailedReadAtAReplicasStartBesideAnUnseenRollbackLosesNoCommit` lose the commits without it.
 `TestLogsThatCannotBeReadOnSeveralNodesAtOnceServeWhenTheErrorPasses` held before.
 
