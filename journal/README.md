@@ -162,35 +162,44 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug C6. `varve dev` gave up on a founding that had succeeded](bug-c6-slow-founding.md)
 - [Bug C7. The checker took a namespace to have no replicas](bug-c7-checker-trusts-a-creation.md)
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
+- [Bug. Three admitted limits that break a promise](bug-new-admitted-limits.md)
+- [New bug. An append through one of fsspec's caches undoes other writes](bug-new-append-through-a-cache.md)
 - [Bug. The checker took a whole group for one of two voters](bug-new-checker-took-a-whole-group-for-two.md)
 - [Bug. Collection crept on a slow log](bug-new-collection-creeps-on-a-slow-log.md)
 - [Bug. A large copy fails a condition that always held](bug-new-condition-on-a-copy-without-a-source.md)
 - [Bug. A copy of a console's cookie outlived signing out](bug-new-cookie-outlives-signing-out.md)
 - [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
 - [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
+- [Bug. A later version could have an earlier time, and a date then named the wrong one](bug-new-crossed-times.md)
+- [Bug. Without the root, `varve node ls` called dead nodes up](bug-new-dead-node-listed-as-up.md)
 - [Bug. Rows that are known to be in doubt are read](bug-new-disputed-rows-are-read.md)
 - [Bug. Refused S3 documents doubled a gateway's memory](bug-new-documents-garbage.md)
 - [Bug. One emptied disk beside one unseen rollback loses commits](bug-new-emptied-beside-rolled-back.md)
 - [Bug. A block read as `damaged` while a fallback had it](bug-new-fallback-is-not-read.md)
 - [New bug. An fsspec call of several requests undoes a write, or mixes versions](bug-new-fsspec-calls-of-several-requests.md)
-- [**Fix.** `close` looks whether an exception is being handled that was not when the file was opened. If so it publishes nothing, and raises that exception again, so that nobody takes the file for saved.](bug-new-fsspec-half-files.md)
+- [New bug. fsspec publishes a file that was only partly written](bug-new-fsspec-half-files.md)
 - [Bug. A voter gave up its replicas beside one that had just died](bug-new-given-up-beside-a-dead-voter.md)
 - [Bug. A large move on a branch stays half done](bug-new-half-a-move-on-a-branch.md)
 - [Bug. A merge was held up for a path that it left alone](bug-new-held-up-for-a-path-that-yields.md)
 - [Bug. The root waited for ever for a node that came back as it was before it joined](bug-new-image-from-before-the-join.md)
 - [Bug. `node rm` gave up a last copy that lay in a fallback](bug-new-last-copy-in-a-fallback.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
+- [Bug. A late `RevokeKey` by name revoked the name's next owner](bug-new-late-revocation-by-name.md)
 - [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
+- [Bug. `varve lost` left out a branch's own files](bug-new-lost-on-a-branch.md)
 - [New bug. A manifest that breaks off can look whole](bug-new-manifest-without-a-length.md)
 - [Every mark made every namespace scan all its packs](bug-new-marks-and-scans.md)
 - [New bug. Nodes that could not dial took a led group for an outage](bug-new-no-dials.md)
 - [Bug. A node whose whole disk fails reads can end by itself](bug-new-node-ends-on-failing-reads.md)
 - [Bug. `ok-to-stop` missed a loss that nothing had reported](bug-new-ok-to-stop-goes-by-rows.md)
+- [Bug. `ok-to-stop`'s reading starved clients, and might never end](bug-new-ok-to-stop-never-says-yes.md)
 - [Bug. A build took an older one's folders and clusters for its own](bug-new-older-builds.md)
 - [Bug. A revoked key made itself a new one](bug-new-orders-of-revoked-keys.md)
 - [Bug. A snapshot could be outrun for ever](bug-new-outrun-snapshot.md)
 - [Bug. The test of overload did not overload a quiet machine](bug-new-overload-test-on-a-quiet-machine.md)
+- [Bug. A rollback puts back a file that its stores were never asked about](bug-new-overtaken-rollback.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
+- [Bug. A read error that passed counted as a lost disk](bug-new-passing-error-counts-as-a-lost-disk.md)
 - [Bug. A read error that passes condemns a replica](bug-new-passing-read-error.md)
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
 - [Bug. A loss of power deadlocked the tests' disk](bug-new-power-loss-deadlocks-a-test-disk.md)
@@ -200,6 +209,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A raise of protection ended while blocks were weak](bug-new-raise-ends-early.md)
 - [Bug. Three rarer waits for a voter that is back empty](bug-new-rarer-waits.md)
 - [Bug. A copy of some hundreds of small files was refused on disks that seek](bug-new-read-back-on-seeking-disks.md)
+- [Bug. Large commits fail while their stores are busy, and an upload expires while it is read back](bug-new-read-backs-on-busy-disks.md)
 - [Bug. The README's Python job failed when it was run again](bug-new-readme-job-run-again.md)
 - [Bug. The root forced a removal that the operator had not](bug-new-removal-forced-unasked.md)
 - [Bug. `node rm` was refused for ever, by marks that the root could not take back](bug-new-removal-refused-by-old-marks.md)
@@ -217,9 +227,11 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)
 - [Syncs of over 8 s defeated every election](bug-new-slow-votes.md)
 - [Bug. An S3 copy read a source that its key had lost](bug-new-source-of-a-copy.md)
+- [Bug. `status` went by a replica that was cut off from its group](bug-new-status-from-a-cut-off-replica.md)
 - [Bug. A node that could not flush never stopped, if a snapshot had arrived](bug-new-stop-hangs-on-a-snapshot.md)
 - [Bug. `theirs` deletes a file whose move it leaves out](bug-new-theirs-loses-a-move.md)
 - [Bug. Two tests that failed on a crowded machine](bug-new-two-tests-on-a-crowded-machine.md)
 - [New bug. One bad sector in `formats` or `identity` kept a node from starting](bug-new-unreadable-small-records.md)
+- [New bug. Builds that apply one log differently had one format](bug-new-upgrade-from-2-10.md)
 - [New bug. One multipart upload is committed twice](bug-new-upload-completed-twice.md)
 - [Bug. Transactions that filled the cap with small files waited for each other for ever](bug-new-youngest-never-told.md)
