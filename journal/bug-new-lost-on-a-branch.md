@@ -9,4 +9,6 @@ A transaction's files stay out, since a mere reader may ask. Its commit is refus
 
 **Test.** `TestABranchsOwnFilesAreListedWhenLostAndHeal` in `internal/metadata/namespace`, and `TestALostFileOfABranchIsListedAndHealsThroughSync` in `test/healing`.
 
+**Attacked.** `sync` to a branch called a lost file of its base unchanged, if the head no longer had it. It now knows a lost file by its path and the version that wrote it (`TestALostFileOfABranchsBaseHealsThroughSync`).
+
 **Cost.** One more page, and a pass over all intents, while some pack is short of a shard. A new field, `LostFile.branch`. No entry applies differently.

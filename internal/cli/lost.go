@@ -46,17 +46,23 @@ func describeLost(p page, files []client.LostFile) {
 	}
 }
 
-// lostAtHead returns the paths whose newest content cannot be read, or that of the branch which the address names.
-func lostAtHead(ctx context.Context, c *client.Client, at client.Address) (map[string]bool, error) {
-	paths := map[string]bool{}
+// writtenFile names a file by its path and the version that wrote it, which is 0 for a branch's own.
+type writtenFile struct {
+	path    string
+	version uint64
+}
+
+// lostAt returns the files that cannot be read, among those that the address may show. A branch's base may be any version.
+func lostAt(ctx context.Context, c *client.Client, at client.Address) (map[writtenFile]bool, error) {
+	files := map[writtenFile]bool{}
 	for file, err := range c.ListLost(ctx, at.Namespace) {
 		atHead := file.UntilVersion == 0 && file.Branch == ""
 		if err != nil || !atHead && at.Ref == "" {
-			return paths, err
+			return files, err
 		}
-		if atHead || file.Branch == at.Ref {
-			paths[file.Path] = true
+		if file.Branch == "" || file.Branch == at.Ref {
+			files[writtenFile{file.Path, file.FromVersion}] = true
 		}
 	}
-	return paths, nil
+	return files, nil
 }

@@ -25,8 +25,8 @@ type syncer struct {
 
 	// unmatched holds, by path, the local files that the listing has not shown yet.
 	unmatched map[string]localFile
-	// lost holds the paths that cannot be read, and so are sent even if their hashes match.
-	lost map[string]bool
+	// lost holds the files that cannot be read, and so are sent even if their hashes match.
+	lost map[writtenFile]bool
 
 	mu sync.Mutex
 	batch
@@ -160,7 +160,7 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 			return err
 		}
 	}
-	if s.lost, err = lostAtHead(ctx, c, asked); err != nil {
+	if s.lost, err = lostAt(ctx, c, asked); err != nil {
 		return err
 	}
 	for page, err := range c.Pages(ctx, to, client.ListOptions{Recursive: true, Blocks: true, Metadata: true, Limit: pageFiles}) {
@@ -206,7 +206,7 @@ func (s *syncer) compareFile(ctx context.Context, local localFile, remote client
 		if err != nil {
 			return errs.New(client.Code(err), "cannot read %q: %s", local.name, messageOf(err))
 		}
-		if sameBlocks(blocks, remote.Blocks) && local.kind == attributesIn(remote.Metadata).kind && s.keepEqual(remote.Path) {
+		if sameBlocks(blocks, remote.Blocks) && local.kind == attributesIn(remote.Metadata).kind && s.keepEqual(remote) {
 			return nil
 		}
 		if !slices.ContainsFunc(blocks[:max(0, len(blocks)-1)], func(b client.Block) bool { return b.Size != blockSize }) {
@@ -218,10 +218,10 @@ func (s *syncer) compareFile(ctx context.Context, local localFile, remote client
 }
 
 // keepEqual counts a file that has the local one's content, and reports whether it can be left alone.
-func (s *syncer) keepEqual(path string) bool {
+func (s *syncer) keepEqual(remote client.File) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lost[path] {
+	if s.lost[writtenFile{remote.Path, remote.Version}] {
 		s.report.Healed++
 		return false
 	}
