@@ -33,6 +33,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Clock = m.Clock
 	r.SeenIndex = m.SeenIndex
 	r.ShortOfRoom = m.ShortOfRoom
+	r.Halvings = m.Halvings
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2298,6 +2299,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Halvings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Halvings))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ShortOfRoom {
 		i--
@@ -8128,6 +8136,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ShortOfRoom {
 		n += 3
 	}
+	if m.Halvings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Halvings))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10748,6 +10759,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortOfRoom = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Halvings", wireType)
+			}
+			m.Halvings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Halvings |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,6 +28,7 @@ type replica struct {
 	passedAt, passedEpoch uint64
 	// removing is set once the ticks have found it sealed.
 	removing bool
+	pieces   pieceSize
 
 	mu       sync.Mutex
 	progress namespace.Progress
@@ -50,7 +51,11 @@ func (s *Server) openReplica(group uint64, rows *tables.Reader) (*replica, error
 }
 
 func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
-	return r.machine.ApplyDecoded(batch, index, r.server.ahead.take(entry))
+	decoded := r.server.ahead.take(entry)
+	if decoded.IsPiece() {
+		defer r.pieces.took(time.Now())
+	}
+	return r.machine.ApplyDecoded(batch, index, decoded)
 }
 
 func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }
@@ -103,7 +108,7 @@ func (r *replica) stamp(command []byte) []byte {
 	now := r.now()
 	return encode(&pb.Entry{
 		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
-		ShortOfRoom: r.server.shortOfRoom(r.group),
+		ShortOfRoom: r.server.shortOfRoom(r.group), Halvings: r.pieces.halvings.Load(),
 	})
 }
 

@@ -26,6 +26,9 @@ const EntryFormat = 10
 // pieceWork is how much, by tables.Reader.Work, one piece of large work may do: about 10 ms of it.
 const pieceWork = 4000
 
+// MaxHalvings bounds how small a leader can ask for pieces to be. Each costs a round of the log.
+const MaxHalvings = 4
+
 // Machine applies a namespace's log. It keeps in memory the few rows that every commit consults.
 type Machine struct {
 	header   *pb.Header
@@ -164,6 +167,9 @@ func Decode(data []byte) *Decoded {
 	return d
 }
 
+// IsPiece reports whether the entry does a piece of large work, and nothing else that takes long.
+func (d *Decoded) IsPiece() bool { return d.command.GetAdvance() != nil || d.command.GetVouch() != nil }
+
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
 	return m.ApplyDecoded(batch, index, Decode(data))
@@ -185,6 +191,9 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	defer s.blocks.reset()
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
+	if d.IsPiece() {
+		s.halvings = int(min(entry.Halvings, MaxHalvings))
+	}
 	started := s.budget().used()
 	var result *pb.Result
 	if command.Request != nil {

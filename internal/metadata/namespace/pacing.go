@@ -13,7 +13,7 @@ const (
 // collect does a piece of each kind of collection.
 func (s step) collect() {
 	h, wasBehind := s.header, s.header.Behind
-	s.halvings = collectionHalvings
+	s.halvings = max(s.halvings, collectionHalvings)
 	s.expire()
 	s.doCleanups()
 	s.forgetKeys(s.budget())

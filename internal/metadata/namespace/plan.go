@@ -67,7 +67,7 @@ type edit struct {
 }
 
 func (s step) newPlan(base tree, pieces int) *plan {
-	return &plan{step: s, base: base, edits: map[string]*edit{}, started: s.budget().used(), room: pieces * s.pieceWork}
+	return &plan{step: s, base: base, edits: map[string]*edit{}, started: s.budget().used(), room: pieces * s.pieceWork >> s.halvings}
 }
 
 func (p *plan) work() int { return p.budget().used() - p.started + p.promised }

@@ -25,6 +25,6 @@ func (m *Machine) paused(lease uint64) bool {
 	return t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 && !t.Jobs[0].OnTrial && t.Jobs[0].Change.GetDelete() == nil
 }
 
-func (m *Machine) anyGoesOn(leases []uint64) bool {
-	return slices.ContainsFunc(leases, func(lease uint64) bool { return !m.paused(lease) })
-}
+func (m *Machine) goesOn(lease uint64) bool { return !m.paused(lease) && !m.follows(lease) }
+
+func (m *Machine) anyGoesOn(leases []uint64) bool { return slices.ContainsFunc(leases, m.goesOn) }

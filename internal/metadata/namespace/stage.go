@@ -335,7 +335,7 @@ func (s step) fail(lease *pb.Lease, err error) {
 // work does a piece of the jobs, taking the transactions in turn.
 func (s step) work() {
 	for b := s.budget(); s.anyGoesOn(s.header.Working) && !b.spent(); {
-		if first := s.header.Working[0]; s.paused(first) {
+		if first := s.header.Working[0]; !s.goesOn(first) {
 			s.header.Working = append(s.header.Working[1:], first)
 		} else {
 			s.workOnce()

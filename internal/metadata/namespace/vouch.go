@@ -25,9 +25,14 @@ type Question struct {
 func Questions(rows *tables.Reader) (open []Question) {
 	h := &pb.Header{}
 	rows.Get(tableKey(tableHeader), h)
+	var ahead []*pb.Transaction
 	for _, id := range h.Committing {
 		lease := &pb.Lease{}
 		rows.Get(numberKey(tableLeases, id), lease)
+		if slices.ContainsFunc(ahead, func(first *pb.Transaction) bool { return repeats(lease.Transaction, first) }) {
+			continue
+		}
+		ahead = append(ahead, lease.Transaction)
 		switch t, l := lease.Transaction, h.StagedCommit; {
 		case t.GetUnreadIndex() != 0 && len(t.Jobs) == 0:
 			open = append(open, Question{Lease: id, AskedIndex: t.UnreadIndex, Transaction: t.Ref, Unread: true, Ours: t.OnConflict == "ours"})
@@ -45,7 +50,7 @@ func (m *Machine) unread(lease uint64) bool {
 }
 
 func (m *Machine) readyForCheck(lease uint64) bool {
-	return len(m.leases.open[lease].GetTransaction().GetJobs()) == 0 && !m.unread(lease)
+	return len(m.leases.open[lease].GetTransaction().GetJobs()) == 0 && !m.unread(lease) && !m.follows(lease)
 }
 
 // commitCanAdvance reports whether some waiting commit needs more than the stores' word.
@@ -53,14 +58,16 @@ func (m *Machine) commitCanAdvance() bool {
 	if l := m.header.StagedCommit; l != nil {
 		return !awaitsVouch(l)
 	}
-	return slices.ContainsFunc(m.header.Committing, func(lease uint64) bool { return !m.unread(lease) && !m.paused(lease) })
+	return slices.ContainsFunc(m.header.Committing, func(lease uint64) bool { return !m.unread(lease) && m.goesOn(lease) })
 }
 
 // prejudgeUnread spares the reading for a commit that is decided without it, as a repeat is once its first attempt has a version.
+// It spares a spill its jobs too, since they add nothing to its fingerprint.
 func (s step) prejudgeUnread() {
 	for _, id := range slices.Clone(s.header.Committing) {
-		if lease := s.leases.open[id]; s.unread(id) && len(lease.Transaction.Jobs) == 0 {
-			s.prejudgeTransaction(lease, lease.Transaction.Commit)
+		lease := s.leases.open[id]
+		if t := lease.Transaction; s.unread(id) && len(t.Jobs) == 0 || repeatable(t) && len(t.Jobs) > 0 {
+			s.prejudgeTransaction(lease, t.Commit)
 		}
 	}
 }

@@ -15,6 +15,8 @@ type Cursor struct {
 	layers []layerCursor
 	room   [maxLayers]layerCursor
 	iter   *pebble.Iterator
+	// reuse says that iter may be the reader's spare, and become it.
+	reuse bool
 	// stored is the key that iter is at, if storedValid.
 	stored      []byte
 	storedValid bool
@@ -31,7 +33,7 @@ const none = -1
 
 // Scan returns a cursor at the first of the rows from lower up to, but not including, upper.
 func (r *Reader) Scan(lower, upper []byte) *Cursor {
-	c := r.cursor(lower, upper)
+	c := r.cursor(lower, upper, false)
 	if c.iter != nil {
 		c.seek(c.bounds.lower)
 	}
@@ -53,13 +55,13 @@ func After(prefix []byte) []byte {
 }
 
 // cursor returns one that is not placed yet, and has no iterator if the reader has failed.
-func (r *Reader) cursor(lower, upper []byte) *Cursor {
-	c := &Cursor{reader: r, from: none}
+func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
+	c := &Cursor{reader: r, from: none, reuse: reuse}
 	if !r.readable() {
 		return c
 	}
 	lower, upper = appendKey(nil, r.group, lower), appendKey(nil, r.group, upper)
-	iter, err := r.newIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	iter, err := r.newIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}, reuse)
 	if r.Fail(err); err != nil {
 		return c
 	}
@@ -213,7 +215,7 @@ func (c *Cursor) moveStored(key []byte, past bool) {
 
 // Last returns a cursor at the last of the rows from lower up to, but not including, upper.
 func (r *Reader) Last(lower, upper []byte) *Cursor {
-	c := r.cursor(lower, upper)
+	c := r.cursor(lower, upper, true)
 	if c.iter == nil {
 		return c
 	}
@@ -291,7 +293,11 @@ func (c *Cursor) Close() {
 		return
 	}
 	c.endGap()
-	c.reader.Fail(c.iter.Close())
+	if r := c.reader; c.reuse && r.db != nil && r.spare == nil && c.iter.Error() == nil {
+		r.spare = c.iter
+	} else {
+		r.Fail(c.iter.Close())
+	}
 	c.iter, c.from = nil, none
 	c.keepGaps()
 }

@@ -45,8 +45,10 @@ type Reader struct {
 	active *memtable
 	filter *filter
 	// stored is Pebble's rows. It is an iterator, not one of Pebble's snapshots: an import takes rows from under those, and
-	// closing one waits for the manifest. A batch has none, and reads Pebble as it is, since no later change can have got there.
+	// closing one waits for the manifest. A batch needs none, and reads Pebble as it is, since no later change can have got there.
 	stored *pebble.Iterator
+	// spare is the iterator of the last cursor from Last. It keeps its files open for the next: a commit's check has one for each path.
+	spare *pebble.Iterator
 
 	// expected are the hashes of keys that are about to be read.
 	expected []uint64
@@ -103,6 +105,9 @@ func (r *Reader) Close() {
 	if r.stored != nil {
 		r.Fail(r.stored.Close())
 	}
+	if r.spare != nil {
+		r.Fail(r.spare.Close())
+	}
 	if r.own != nil {
 		r.own.reset()
 		r.db.scratch.Put(r.own)
@@ -112,7 +117,7 @@ func (r *Reader) Close() {
 	}
 	r.db.readers.Add(-1)
 	r.db.users.Done()
-	r.db, r.own, r.stored, r.active, r.filter = nil, nil, nil, nil, nil
+	r.db, r.own, r.stored, r.spare, r.active, r.filter = nil, nil, nil, nil, nil, nil
 	clear(r.layers)
 }
 
@@ -177,8 +182,13 @@ func (r *Reader) older(key []byte, hash uint64) (value []byte, found bool) {
 			return value, len(value) > 0
 		}
 	}
-	if r.own != nil {
+	if r.own != nil && !tablesOpenSlowly {
 		return r.latest(key)
+	}
+	if r.stored == nil {
+		if r.openStored(); r.err != nil {
+			return nil, false
+		}
 	}
 	// To Pebble's default comparer the prefix is the whole key, so this is an exact search that uses its filters.
 	if r.reads++; !r.stored.SeekPrefixGE(r.prefixed(key)) {
@@ -219,7 +229,12 @@ func (r *Reader) openStored() {
 	r.Fail(err)
 }
 
-func (r *Reader) newIter(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
+func (r *Reader) newIter(bounds *pebble.IterOptions, reuse bool) (*pebble.Iterator, error) {
+	if iter := r.spare; reuse && iter != nil {
+		r.spare = nil
+		iter.SetBounds(bounds.LowerBound, bounds.UpperBound)
+		return iter, nil
+	}
 	if r.stored == nil {
 		return r.db.pebble.NewIter(bounds)
 	}

@@ -1,0 +1,39 @@
+package namespace
+
+import (
+	"bytes"
+
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// A large commit that is sent again under its idempotency key, or its call's name, comes as a spill of its own. Were they all
+// worked on in turn, each repeat would slow the first, and so bring on the next. So a repeat does nothing while an earlier attempt
+// waits. It is then answered by that one's version, or else takes its place.
+
+// repeatable is false for the commits of format 2.10, which never ask again, and whose entries must apply as they did.
+func repeatable(t *pb.Transaction) bool {
+	return t.GetAskAgain() && t.Kind == pb.Transaction_KIND_SPILL && (t.Commit.GetIdempotencyKey() != "" || len(t.Call) > 0)
+}
+
+// repeats reports whether two waiting commits are attempts at the same.
+func repeats(t, first *pb.Transaction) bool {
+	return repeatable(t) && repeatable(first) && t.Commit.GetIdempotencyKey() == first.Commit.GetIdempotencyKey() &&
+		bytes.Equal(t.Call, first.Call) && bytes.Equal(t.Fingerprint, first.Fingerprint)
+}
+
+// follows reports whether a commit repeats one that waits ahead of it.
+func (m *Machine) follows(lease uint64) bool {
+	t := m.leases.open[lease].GetTransaction()
+	if !repeatable(t) {
+		return false
+	}
+	for _, ahead := range m.header.Committing {
+		if ahead == lease {
+			break
+		}
+		if repeats(t, m.leases.open[ahead].Transaction) {
+			return true
+		}
+	}
+	return false
+}
