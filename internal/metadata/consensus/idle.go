@@ -200,6 +200,7 @@ func (r *replica) lulling() bool { return r.leads() && r.quietTicks >= lullTicks
 
 func (r *replica) tickLeader() {
 	r.handOverIfSick()
+	r.holdBack = holdBackFor(r.successorsLag())
 	s := r.survey()
 	r.wanted.Store(s.wanted)
 	r.tickCommit = r.commit
@@ -251,6 +252,7 @@ func (r *replica) survey() (s survey) {
 		}
 		s.restless = s.restless || !f.idle
 		r.stretchFor(f, p)
+		f.snapshot.pace.watch(r.host.loop.ticks, p.Match, streaming)
 		lapped := f.lap.tick(p.Match, r.commit)
 		if p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || lapped) {
 			f.snapshot.pace = pace{}
