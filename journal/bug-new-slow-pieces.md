@@ -5,7 +5,7 @@ got `unknown` and "the group is far behind its log" for five minutes. So did the
 
 **Causes.** No entry did more than its 4,000 rows' work. But:
 
-1. The check of a commit opened a Pebble iterator for each new path, to look for a deletion. Once the rows had been written back, that opened a table for each.
+1. The check of a commit opened a Pebble iterator for each new path, to look for a deletion. Once the rows had been written back, that opened a table for each, and so did each lookup.
    With the race detector Pebble takes a stack trace at each opening, under a lock of the whole process. A piece went from 60 ms to 600 ms before any crowd,
    and nearly half of the test's processor time was stack traces. Without the detector this costs little.
 2. A piece was as large however long the last had taken. One that takes over 2.5 s has the leader refuse all proposals, also those that only ask how the commit is going.
@@ -17,11 +17,13 @@ A new leader or a `Vouch` repeats none of the log's work. The check does begin a
 **Fixes.**
 
 1. A reader keeps the iterator of its last `Last`, and with it the open tables. It counts the same work.
+   With the race detector, and only then, a batch also keeps one for its lookups, as a view does. Stack traces fell from 40 s of the test to 0.4 s.
 2. A replica times its pieces. After one of over 0.5 s, the entries that it stamps ask for smaller ones (`Entry.halvings`), down to a sixteenth. Each quick one doubles the next.
 3. A spill that repeats a waiting one does nothing until that has its answer (`namespace/repeats.go`), and a spill that is decided by its key is spared the rest of its jobs.
 
 **Tests.** `TestRepeatsOfALargeCommitAddNoWorkToIt`, `TestARepeatTakesThePlaceOfAnAttemptThatFails` and `TestPiecesAreAsSmallAsTheirEntriesAsk` in `namespace`, and
 `TestASlowPieceMakesTheNextSmallUntilTheyAreQuickAgain` in `meta`. The first fix changes no answer, and the model of `tables` covers it. The two tests that failed are unchanged.
+Beside 48 busy loops on 8 cores they failed or stalled as above, the copy with format 2.10's code too. Now they pass there, the copy in 105 s and with no repeat.
 
 **Cost.** `Entry.halvings` is new, and an entry without it applies as it did. The third fix hangs on `ask_again`, which format 2.10 lacks. A slow namespace takes more rounds of its log for the same work.
 The first slow piece is still a whole one, and an entry that carries a client's own changes is not made smaller.
