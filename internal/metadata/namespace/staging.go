@@ -88,6 +88,10 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	}
 	room := less(limit, now.bytes)
 	if extra = less(extra, now.unused[lease.ForTransaction]); extra > room {
+		if need := less(r.GetNeedBytes(), lease.PublishedBytes); lease.Own && !lease.Upkeep && stagedBytes(lease) > 0 && now.outgrown(need, limit) {
+			return 0, 0, errs.New(errs.Full, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
+				"of those for small writes; its owner can raise that", need, limit, now.sharedBytes)
+		}
 		if t := s.leases.open[lease.ForTransaction]; t != nil {
 			// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
 			extra += less(stagedBytes(lease), less(t.Transaction.GetReservedBytes(), stagedBytes(t)))
@@ -100,6 +104,10 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	}
 	return budgetBytes, less(whole, now.bytes+less(budgetBytes, lease.BudgetBytes)), nil
 }
+
+// outgrown reports whether an upload that has begun would not fit even if it were alone with the shared leases, which its own tries
+// keep open. However much those hold, it is not said of one that needs only half of the limit.
+func (s staging) outgrown(bytes, limit uint64) bool { return bytes > limit-min(s.sharedBytes, limit/2) }
 
 // refuse tells most to try again. But transactions that fill the cap could wait for each other for ever, so the youngest is told to give up.
 // Nor can it wait for the room that shared leases have: every write keeps one open, its own tries too.
