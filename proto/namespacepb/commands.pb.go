@@ -149,7 +149,9 @@ type Entry struct {
 	Clock     uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	SeenIndex uint64 `protobuf:"varint,6,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	// The group's disks have only the room that is kept for deleting, so large work that adds files is not to go on.
-	ShortOfRoom   bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	ShortOfRoom bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	// Its versions note whether their time went back. Entries from before format 3 lack this.
+	NotesSetbacks bool `protobuf:"varint,335,opt,name=notes_setbacks,json=notesSetbacks,proto3" json:"notes_setbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *Entry) GetSeenIndex() uint64 {
 func (x *Entry) GetShortOfRoom() bool {
 	if x != nil {
 		return x.ShortOfRoom
+	}
+	return false
+}
+
+func (x *Entry) GetNotesSetbacks() bool {
+	if x != nil {
+		return x.NotesSetbacks
 	}
 	return false
 }
@@ -5329,7 +5338,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xc9\x01\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xf1\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5338,7 +5347,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
 	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12#\n" +
-	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\"\xa2\v\n" +
+	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12&\n" +
+	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\"\xa2\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +

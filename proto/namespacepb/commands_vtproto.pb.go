@@ -33,6 +33,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Clock = m.Clock
 	r.SeenIndex = m.SeenIndex
 	r.ShortOfRoom = m.ShortOfRoom
+	r.NotesSetbacks = m.NotesSetbacks
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2300,6 +2301,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NotesSetbacks {
+		i--
+		if m.NotesSetbacks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ShortOfRoom {
 		i--
@@ -8151,6 +8164,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ShortOfRoom {
 		n += 3
 	}
+	if m.NotesSetbacks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10778,6 +10794,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortOfRoom = bool(v != 0)
+		case 335:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotesSetbacks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotesSetbacks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,6 +98,9 @@ type Header struct {
 	Applied uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Paths changed by all commits so far.
 	Changes uint64 `protobuf:"varint,13,opt,name=changes,proto3" json:"changes,omitempty"`
+	// The time of the head, or 0 if it was not noted; and the last setback, a version whose time is before that of the one before it, or may be.
+	HeadUnixMs  int64  `protobuf:"varint,336,opt,name=head_unix_ms,json=headUnixMs,proto3" json:"head_unix_ms,omitempty"`
+	LastSetback uint64 `protobuf:"varint,337,opt,name=last_setback,json=lastSetback,proto3" json:"last_setback,omitempty"`
 	// Retention covers every version from this one on. An older one is retained only while it has a Pin.
 	Oldest uint64 `protobuf:"varint,14,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	// The logged time before which `oldest` cannot rise, as far as is known.
@@ -277,6 +280,20 @@ func (x *Header) GetApplied() uint64 {
 func (x *Header) GetChanges() uint64 {
 	if x != nil {
 		return x.Changes
+	}
+	return 0
+}
+
+func (x *Header) GetHeadUnixMs() int64 {
+	if x != nil {
+		return x.HeadUnixMs
+	}
+	return 0
+}
+
+func (x *Header) GetLastSetback() uint64 {
+	if x != nil {
+		return x.LastSetback
 	}
 	return 0
 }
@@ -1251,10 +1268,12 @@ type Version struct {
 	Changes       uint64 `protobuf:"varint,6,opt,name=changes,proto3" json:"changes,omitempty"`
 	ChangesBefore uint64 `protobuf:"varint,7,opt,name=changes_before,json=changesBefore,proto3" json:"changes_before,omitempty"`
 	// Its changes, in the order of their paths. If there are none here, each has a row.
-	Listed        []*Changed `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
-	Committer     string     `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Listed    []*Changed `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
+	Committer string     `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	// Only in a setback (see Header): the one before it, or 0.
+	PreviousSetback uint64 `protobuf:"varint,338,opt,name=previous_setback,json=previousSetback,proto3" json:"previous_setback,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -1334,6 +1353,13 @@ func (x *Version) GetCommitter() string {
 		return x.Committer
 	}
 	return ""
+}
+
+func (x *Version) GetPreviousSetback() uint64 {
+	if x != nil {
+		return x.PreviousSetback
+	}
+	return 0
 }
 
 // Changed says that a version wrote or deleted a path, and has what expiry needs of the file that died there.
@@ -2757,7 +2783,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x8c\r\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xd3\r\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -2774,7 +2800,10 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
 	"seal_index\x18\v \x01(\x04R\tsealIndex\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x18\n" +
-	"\achanges\x18\r \x01(\x04R\achanges\x12\x16\n" +
+	"\achanges\x18\r \x01(\x04R\achanges\x12!\n" +
+	"\fhead_unix_ms\x18\xd0\x02 \x01(\x03R\n" +
+	"headUnixMs\x12\"\n" +
+	"\flast_setback\x18\xd1\x02 \x01(\x04R\vlastSetback\x12\x16\n" +
 	"\x06oldest\x18\x0e \x01(\x04R\x06oldest\x12$\n" +
 	"\x0enext_expiry_ms\x18\x0f \x01(\x04R\fnextExpiryMs\x12\x1f\n" +
 	"\vdisposed_to\x18\x10 \x01(\fR\n" +
@@ -2877,7 +2906,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"*\n" +
 	"\vHistoryTime\x12\x1b\n" +
-	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\"\xf1\x01\n" +
+	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\"\x9d\x02\n" +
 	"\aVersion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
@@ -2885,7 +2914,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x01(\x04R\achanges\x12%\n" +
 	"\x0echanges_before\x18\a \x01(\x04R\rchangesBefore\x120\n" +
 	"\x06listed\x18\b \x03(\v2\x18.varve.namespace.ChangedR\x06listed\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitterJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"\x93\x01\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\x12*\n" +
+	"\x10previous_setback\x18\xd2\x02 \x01(\x04R\x0fpreviousSetbackJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"\x93\x01\n" +
 	"\aChanged\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x14\n" +

@@ -39,6 +39,8 @@ func (m *Header) CloneVT() *Header {
 	r.SealIndex = m.SealIndex
 	r.Applied = m.Applied
 	r.Changes = m.Changes
+	r.HeadUnixMs = m.HeadUnixMs
+	r.LastSetback = m.LastSetback
 	r.Oldest = m.Oldest
 	r.NextExpiryMs = m.NextExpiryMs
 	r.OldestPin = m.OldestPin
@@ -390,6 +392,7 @@ func (m *Version) CloneVT() *Version {
 	r.Changes = m.Changes
 	r.ChangesBefore = m.ChangesBefore
 	r.Committer = m.Committer
+	r.PreviousSetback = m.PreviousSetback
 	if rhs := m.Listed; rhs != nil {
 		tmpContainer := make([]*Changed, len(rhs))
 		for k, v := range rhs {
@@ -886,6 +889,20 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastSetback != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSetback))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.HeadUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadUnixMs))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Fallbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fallbacks))
@@ -1998,6 +2015,13 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousSetback != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSetback))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Committer) > 0 {
 		i -= len(m.Committer)
@@ -3593,6 +3617,12 @@ func (m *Header) SizeVT() (n int) {
 	if m.Fallbacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fallbacks))
 	}
+	if m.HeadUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeadUnixMs))
+	}
+	if m.LastSetback != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSetback))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3921,6 +3951,9 @@ func (m *Version) SizeVT() (n int) {
 	l = len(m.Committer)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PreviousSetback != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousSetback))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5610,6 +5643,44 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fallbacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 336:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadUnixMs", wireType)
+			}
+			m.HeadUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 337:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSetback", wireType)
+			}
+			m.LastSetback = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSetback |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7495,6 +7566,25 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Committer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 338:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousSetback", wireType)
+			}
+			m.PreviousSetback = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousSetback |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

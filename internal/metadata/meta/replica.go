@@ -106,7 +106,7 @@ func (r *replica) stamp(command []byte) []byte {
 	now := r.now()
 	return encode(&pb.Entry{
 		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
-		ShortOfRoom: r.server.shortOfRoom(r.group),
+		ShortOfRoom: r.server.shortOfRoom(r.group), NotesSetbacks: true,
 	})
 }
 

@@ -109,3 +109,12 @@ func TestLoggedTimeDoesNotLeapAfterALeaderThatHadRestarted(t *testing.T) {
 		})
 	}
 }
+
+// Else dates would go wrong after a clock has gone back.
+func TestALeadersEntriesNoteSetbacks(t *testing.T) {
+	withClocks(t, func(_ clocks, a, _ *replica) {
+		if entry := new(pb.Entry); entry.UnmarshalVT(a.stamp(nil)) != nil || !entry.NotesSetbacks {
+			t.Fatalf("the entry is %v", entry)
+		}
+	})
+}

@@ -142,6 +142,8 @@ type step struct {
 	blocks *blockRows
 	index  uint64
 	unixMs int64
+	// notesSetbacks is false for old entries, which must leave the rows that they always have.
+	notesSetbacks bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -180,7 +182,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	if d.commandErr != nil {
 		return failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
 	}
-	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs}
+	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs, notesSetbacks: entry.NotesSetbacks}
 	defer m.touched.Put(s.blocks)
 	defer s.blocks.reset()
 	s.passTime(entry)

@@ -41,9 +41,17 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	return version, nil
 }
 
-// lastMadeBy goes by the times in the log. They come from wall clocks, and where one went back it finds one of the candidates.
+// lastMadeBy finds the newest version whose time is not after the moment. Times come from wall clocks, and rise except at setbacks.
+// From the last setback that was made by then, all versions that were come before all that were not, so those can be halved.
 func lastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error) {
 	first, versions := max(h.Oldest, 1), &versionReader{rows: rows}
+	for setback := h.LastSetback; setback > first; {
+		version := versions.read(setback)
+		if version.GetUnixMs() <= unixMs {
+			first = setback
+		}
+		setback = version.GetPreviousSetback()
+	}
 	made := sort.Search(int(h.Head+1-first), func(i int) bool { return versions.read(first+uint64(i)).GetUnixMs() > unixMs })
 	if made == 0 {
 		return 0, errs.New(errs.NotFound, "no version that is kept had been made by %s", time.UnixMilli(unixMs).UTC().Format(time.RFC3339))

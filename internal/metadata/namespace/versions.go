@@ -37,9 +37,21 @@ func (s step) addVersion(version *pb.Version, listed bool) {
 		s.saveHistory()
 	}
 	s.header.Head++
+	s.noteSetback(version)
 	if s.unsaved.Versions = append(s.unsaved.Versions, version); !listed {
 		s.saveHistory()
 	}
+}
+
+// noteSetback chains the new head to the other versions at which the wall clock went back, so that dates can be looked up.
+func (s step) noteSetback(head *pb.Version) {
+	if !s.notesSetbacks {
+		return
+	}
+	if s.header.Head > 1 && (s.header.HeadUnixMs == 0 || head.UnixMs < s.header.HeadUnixMs) {
+		head.PreviousSetback, s.header.LastSetback = s.header.LastSetback, s.header.Head
+	}
+	s.header.HeadUnixMs = head.UnixMs
 }
 
 // addChange must come in the order of their paths for the changes of a version that lists them.
