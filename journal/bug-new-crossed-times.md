@@ -17,7 +17,8 @@
 **Fix.** A version whose time is before its predecessor's is a *setback*. The header names the last, and each names the one before. A look-up follows them back to the first whose time is not after the date, and halves from there:
 every later run of times begins after the date. So it finds the newest retained version whose time is not after the date. To read all versions instead would have no bound, and dates are also resolved inside entries.
 
-**Tests.** The three in `internal/metadata/namespace/wrong_clock_test.go`, and `TestALeadersEntriesNoteSetbacks` in `internal/metadata/meta`.
+**Tests.** The first three in `internal/metadata/namespace/wrong_clock_test.go`, and `TestALeadersEntriesNoteSetbacks` in `internal/metadata/meta`.
 
 **Cost.** One more row is read for each setback after the date. Format: `Entry.notes_setbacks`, `Header.head_unix_ms`, `Header.last_setback` and `Version.previous_setback` are new.
 Entries without the first leave the rows and get the answers that they did. So setbacks among the versions that format 2.10 made are not noted, and can still mislead a date that names one of those.
+`TestADateNamesTheLastOldVersionByThenThoughAClockWasAheadBefore` shows that (old-dates), and is expected to fail.

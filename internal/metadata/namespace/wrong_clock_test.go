@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -76,4 +77,14 @@ func TestOldEntriesNoteNoSetbacksAndMisleadNoDateOfLaterOnes(t *testing.T) {
 	b.wantDated(4500, 2)
 	b.commitAtTimes(true, 6000, 7000)
 	b.wantDated(6500, 6)
+}
+
+func TestADateNamesTheLastOldVersionByThenThoughAClockWasAheadBefore(t *testing.T) {
+	b := newRig(t)
+	b.commitAtTimes(false, 1000, 2000, 7_203_000, 4000, 5000)
+	rows := b.db.View(b.group)
+	defer rows.Close()
+	version, err := lastMadeBy(rows, b.machine.header, 4500)
+	b.must(err)
+	knownbug.Expect(t, "old-dates", version == 2, "the date names the version before the one with the wrong time, and not version 4")
 }
