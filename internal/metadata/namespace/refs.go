@@ -50,7 +50,7 @@ func lastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error)
 		if version.GetUnixMs() <= unixMs {
 			first = setback
 		}
-		setback = version.GetPreviousSetback()
+		setback = min(version.GetPreviousSetback(), setback-1) // A row that has gone wrong must not make a loop.
 	}
 	made := sort.Search(int(h.Head+1-first), func(i int) bool { return versions.read(first+uint64(i)).GetUnixMs() > unixMs })
 	if made == 0 {
