@@ -34,6 +34,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.SeenIndex = m.SeenIndex
 	r.ShortOfRoom = m.ShortOfRoom
 	r.Halvings = m.Halvings
+	r.NotesSetbacks = m.NotesSetbacks
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2302,6 +2303,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NotesSetbacks {
+		i--
+		if m.NotesSetbacks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Halvings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Halvings))
@@ -8170,6 +8183,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Halvings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Halvings))
 	}
+	if m.NotesSetbacks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10819,6 +10835,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 335:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotesSetbacks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotesSetbacks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -111,7 +111,7 @@ func (r *replica) stamp(command []byte) []byte {
 	now := r.now()
 	return encode(&pb.Entry{
 		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
-		ShortOfRoom: r.server.shortOfRoom(r.group), Halvings: r.pieces.halvings.Load(),
+		ShortOfRoom: r.server.shortOfRoom(r.group), NotesSetbacks: true, Halvings: r.pieces.halvings.Load(),
 	})
 }
 
