@@ -195,6 +195,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. `ok-to-stop`'s reading starved clients, and might never end](bug-new-ok-to-stop-never-says-yes.md)
 - [Bug. A build took an older one's folders and clusters for its own](bug-new-older-builds.md)
 - [Bug. A revoked key made itself a new one](bug-new-orders-of-revoked-keys.md)
+- [Bug. An upload of unknown size that outgrew the staging cap was told to try again](bug-new-outgrown-stream.md)
 - [Bug. A snapshot could be outrun for ever](bug-new-outrun-snapshot.md)
 - [Bug. The test of overload did not overload a quiet machine](bug-new-overload-test-on-a-quiet-machine.md)
 - [Bug. A rollback puts back a file that its stores were never asked about](bug-new-overtaken-rollback.md)
@@ -225,6 +226,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Simulation seed 120: a group that never elects again](bug-new-seed-120.md)
 - [Bug. A seed did not replay on a machine with fewer cores](bug-new-seed-replays-only-on-as-many-cores.md)
 - [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)
+- [Bug new. A large commit on a starved machine was answered `unknown`, and its repeats made it slower](bug-new-slow-pieces.md)
 - [Syncs of over 8 s defeated every election](bug-new-slow-votes.md)
 - [Bug. An S3 copy read a source that its key had lost](bug-new-source-of-a-copy.md)
 - [Bug. `status` went by a replica that was cut off from its group](bug-new-status-from-a-cut-off-replica.md)
