@@ -34,6 +34,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.SeenIndex = m.SeenIndex
 	r.ShortOfRoom = m.ShortOfRoom
 	r.RecheckRaises = m.RecheckRaises
+	r.Halvings = m.Halvings
+	r.NotesSetbacks = m.NotesSetbacks
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2315,6 +2317,25 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.NotesSetbacks {
+		i--
+		if m.NotesSetbacks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Halvings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Halvings))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ShortOfRoom {
 		i--
@@ -8182,6 +8203,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ShortOfRoom {
 		n += 3
 	}
+	if m.Halvings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Halvings))
+	}
+	if m.NotesSetbacks {
+		n += 3
+	}
 	if m.RecheckRaises {
 		n += 3
 	}
@@ -10819,6 +10846,45 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShortOfRoom = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Halvings", wireType)
+			}
+			m.Halvings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Halvings |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 335:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotesSetbacks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NotesSetbacks = bool(v != 0)
 		case 342:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecheckRaises", wireType)

@@ -31,6 +31,7 @@ type replica struct {
 	passedAt, passedEpoch uint64
 	// removing is set once the ticks have found it sealed.
 	removing bool
+	pieces   pieceSize
 
 	mu       sync.Mutex
 	progress namespace.Progress
@@ -53,7 +54,11 @@ func (s *Server) openReplica(group uint64, rows *tables.Reader) (*replica, error
 }
 
 func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
-	return r.machine.ApplyDecoded(batch, index, r.server.ahead.take(entry))
+	decoded := r.server.ahead.take(entry)
+	if decoded.IsPiece() {
+		defer r.pieces.took(time.Now())
+	}
+	return r.machine.ApplyDecoded(batch, index, decoded)
 }
 
 func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }
@@ -106,7 +111,7 @@ func (r *replica) stamp(command []byte) []byte {
 	now := r.now()
 	return encode(&pb.Entry{
 		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
-		ShortOfRoom: r.server.shortOfRoom(r.group), RecheckRaises: !now.RaisesRechecked,
+		ShortOfRoom: r.server.shortOfRoom(r.group), NotesSetbacks: true, Halvings: r.pieces.halvings.Load(), RecheckRaises: !now.RaisesRechecked,
 	})
 }
 

@@ -26,6 +26,9 @@ const EntryFormat = 10
 // pieceWork is how much, by tables.Reader.Work, one piece of large work may do: about 10 ms of it.
 const pieceWork = 4000
 
+// MaxHalvings bounds how small a leader can ask for pieces to be. Each costs a round of the log.
+const MaxHalvings = 4
+
 // Machine applies a namespace's log. It keeps in memory the few rows that every commit consults.
 type Machine struct {
 	header   *pb.Header
@@ -144,6 +147,8 @@ type step struct {
 	blocks *blockRows
 	index  uint64
 	unixMs int64
+	// notesSetbacks is false for old entries, which must leave the rows that they always have.
+	notesSetbacks bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -166,6 +171,9 @@ func Decode(data []byte) *Decoded {
 	return d
 }
 
+// IsPiece reports whether the entry does a piece of large work, and nothing else that takes long.
+func (d *Decoded) IsPiece() bool { return d.command.GetAdvance() != nil || d.command.GetVouch() != nil }
+
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
 	return m.ApplyDecoded(batch, index, Decode(data))
@@ -182,13 +190,16 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	if d.commandErr != nil {
 		return failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
 	}
-	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs}
+	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs, notesSetbacks: entry.NotesSetbacks}
 	defer m.touched.Put(s.blocks)
 	defer s.blocks.reset()
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	if entry.RecheckRaises {
 		s.recheckRaises()
+	}
+	if d.IsPiece() {
+		s.halvings = int(min(entry.Halvings, MaxHalvings))
 	}
 	started := s.budget().used()
 	var result *pb.Result
