@@ -102,6 +102,11 @@ Both follow from the token and the cluster's ID, for which the endpoints are ask
 		}
 		if systemCA {
 			certificates = nil
+		} else if clusterID != "" {
+			// It may be handed on without the key, and must then refuse another cluster of the token by itself.
+			if certificates, err = authority.ClusterPEM(clusterID); err != nil {
+				return err
+			}
 		}
 		if err := writeConfig(file, config, certificates); err != nil {
 			return err

@@ -99,12 +99,13 @@ class Run:
             client.stat(f"k/{i:02}", raised=True)
 
     def take_first_key(self, node):
-        """The first key is of one cluster, so the one that `varve dev` wrote is of no use in this."""
+        """The first key and the authority's file are of one cluster, so those that `varve dev` wrote are of no use in this."""
         file = self.folder / "first" / "config.json"
         file.parent.mkdir()
         asked = ("config", "--token-file", self.folder / "token", "--endpoint", f"127.0.0.1:{node.port}", file)
         assert any(wire.command(self.args.varve, *asked)[0]["code"] == "ok" for _ in tries(30)), "config failed"
         self.config.update({key: json.loads(file.read_text())[key] for key in ("access_key", "secret_key")})
+        self.config["ca_file"] = str(file.with_suffix(".ca.pem"))
         self.config_file.write_text(json.dumps({key: self.config[key] for key in ("endpoints", "access_key", "secret_key", "ca_file")}))
 
     def init(self, node, *flags):

@@ -15,7 +15,7 @@ const (
 	authorityFile = "ca.pem"
 )
 
-// settleAuthority gives the directory a token if it has none, and the certificate that clients need.
+// settleAuthority gives the directory a token if it has none.
 func settleAuthority(dir string) (*trust.Authority, error) {
 	path := filepath.Join(dir, TokenFileName)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
@@ -27,9 +27,14 @@ func settleAuthority(dir string) (*trust.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority, err := trust.NewAuthority(token)
+	return trust.NewAuthority(token)
+}
+
+// writeAuthority gives the directory the certificate that clients need, which accepts no other cluster of the token.
+func writeAuthority(dir string, authority *trust.Authority, clusterID string) error {
+	certificate, err := authority.ClusterPEM(clusterID)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return authority, writeFile(filepath.Join(dir, authorityFile), authority.PEM())
+	return writeFile(filepath.Join(dir, authorityFile), certificate)
 }

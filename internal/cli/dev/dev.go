@@ -79,6 +79,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		return err
 	}
+	if err := writeAuthority(config.Dir, authority, nodes.clusterID); err != nil {
+		return err
+	}
 	file := nodes.clusterFile(config.Dir, authority)
 	if err := writeJSON(filepath.Join(config.Dir, ClusterFileName), file); err != nil {
 		return err
