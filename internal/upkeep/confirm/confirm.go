@@ -64,7 +64,12 @@ func (a Asker) Present(ctx context.Context, ns *clusterpb.Namespace, asked *pb.L
 
 // Sound has the stores read all of some references, however long that takes.
 func (a Asker) Sound(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
-	w := &walk{Asker: a, ns: ns, read: map[packKey]bool{}, choose: func(*pb.References) int { return math.MaxInt }}
+	return a.soundBeyond(ctx, ns, asked, map[packKey]bool{})
+}
+
+// soundBeyond is Sound for the packs that have not been read, which it adds to those that have.
+func (a Asker) soundBeyond(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, read map[packKey]bool) (*errs.Error, error) {
+	w := &walk{Asker: a, ns: ns, read: read, choose: func(*pb.References) int { return math.MaxInt }}
 	return w.all(ctx, asked.CloneVT())
 }
 
@@ -136,7 +141,11 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		page := answer.References
 		w.dropRead(page)
 		readBytes := w.choose(page)
-		standings := w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Packs, readBytes)
+		confirm := w.Packs.ConfirmReadable
+		if w.patient || w.read != nil {
+			confirm = w.Packs.AwaitReadable // No client's request lasts as long as these do.
+		}
+		standings := confirm(ctx, w.ns.Id, page.Packs, readBytes)
 		var lacking []block.ShardName
 		for i := range standings {
 			if lacking = append(lacking, standings[i].Lacking(w.ns.Id)...); w.read != nil && standings[i].Readable() {
