@@ -35,8 +35,10 @@ The Go and Python clients end a removal's doubt by sending it again. The promise
 **What is left**, each only at a gateway that is cut off with that replica. What is served is always what the snapshot held, since its name is never given again.
 - A replica that has been replaced (after a minute) or written off (after ten) is not waited for. It cannot be told from a dead one, and to wait for those would be to need an operator after every loss, against P39.
 - The paused original of a copied node is not told, since its copy answers.
-- A reader who gives the ID of a deleted namespace that never had a snapshot is served. To wait there too would close this, and has not been tried: with one replica dead, every `ns rm` and `DeleteBucket` would end in `unknown`
-  until that was written off, since a deleted namespace's replicas are not replaced.
+- A reader who gives the ID of a deleted namespace that never had a snapshot is served. Either the removal or the read must pay, and both were tried and undone.
+  *The removal waits there too.* With one replica dead, every `ns rm` and `DeleteBucket` then ends in `unknown` until that is written off, ten minutes later, since a deleted namespace's replicas are not replaced.
+  Two fault tests need a deletion to be acknowledged with a replica away, and failed: `TestNodesThatMissedATombstoneLetGoOf…` and `TestADeletedNamespacesVersionIsNotServed…`.
+  *The ID does not stand in for the root's word.* Then such a namespace's versions do not read at all while its group and the root are down, against P37: `TestTheLastReplicaOfAClusterSaysHowToRead…` failed, and so did the second of those.
 
 **The tests.** `TestAMajorityVouchesFor…`, `TestAReplicaThatIsBehindVouches…`, `TestARemovedSnapshotIsGone…` (three), `TestALaneOfCalls…`, `TestASnapshotReadsAtAReplicaThatReachesNobody`, `TestTheDeletionOfANamespaceThatHadASnapshotWaits…`,
 `TestALaggardThatWasToldOfARemoval…`, `TestSettleWaitsForTheReplicas…`, `TestARemovedSnapshotStaysGone…`, `TestAReplicaThatHasRecoveredOwns…`.

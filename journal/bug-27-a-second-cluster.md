@@ -25,5 +25,9 @@ Tests: `TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn`, `TestTheFirstKey
 **A client without a key, over TLS.** It can refuse the node. The token's certificate allows no intermediate, so an authority for each cluster would have voided every `ca.pem`. Instead a member's certificate has one more name, made of its cluster's ID,
 and its `DIR/ca.pem` is the same authority with constraints that exclude every other such name (`trust/cluster.go`). Go, curl and Python all refuse the other cluster with it, and Varve's client goes on to its next address.
 A blank node's certificate names no cluster, so it keeps no connection open and no session to resume, and one that was made before it joined gets `unavailable`.
-Older files work as before, and so still accept both clusters. So do those of `varve config` and `varve dev`, which come with a key, an operator's own certificate, and any client that ignores an authority's constraints.
+Older files work as before, and so still accept both clusters. So do an operator's own certificate, and any client that ignores an authority's constraints.
 The cost: the file has 3.8 KB, not 0.6. Tests: `TestAClientWithItsClustersCertificateAccepts…`, `TestAConnectionToABlankNodeIsNotServed…`.
+
+**The files of `varve config` and `varve dev`** are the cluster's too, since they are what is handed on, by `key create --write-config` among others. Only `varve config --access-key` without `--cluster-id`, which asks no node, still writes the token's.
+The cost: a script that founds a cluster of its own must not use the file of an earlier `varve dev`, as the promise check did; and `varve config` does not write over an older file, so remove that first.
+Test: `TestTheAuthorityThatIsWrittenForOneClusterAcceptsNoOther…`.

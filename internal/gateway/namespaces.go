@@ -133,6 +133,10 @@ func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	case r.Id != 0 && r.Id != ns.Id:
 		return nil, errs.New(errs.NotFound, "the namespace %q has another ID", r.Name)
 	}
+	// The request's ID is whichever the client has just found under the name, so it may be a successor's.
+	if ns, err = g.keepTo(ctx, ns); err != nil {
+		return nil, err
+	}
 	var doubt meta.Doubt
 	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty}}}, &doubt)
 	if err == nil && sealed.Error != nil {

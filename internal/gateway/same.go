@@ -58,6 +58,18 @@ func (g *Gateway) keepTo(ctx context.Context, ns *clusterpb.Namespace) (_ *clust
 	return ns, nil
 }
 
+// CheckMeant is for an order about a namespace that only the root hears. It fails if the caller means an earlier one of the name.
+func (g *Gateway) CheckMeant(ctx context.Context, name string) error {
+	if same := sameOf(ctx); same == nil || same.IDs[name] == 0 {
+		return nil
+	}
+	ns, err := g.lookupFresh(ctx, name)
+	if err == nil {
+		_, err = g.keepTo(ctx, ns)
+	}
+	return err
+}
+
 func errSucceeded(name string) error {
 	return errs.New(errs.NotFound, "the namespace %q has been deleted since this work began, and another has its name", name)
 }

@@ -1,0 +1,12 @@
+# Bug. `ns rm` deleted the successor of the namespace that it meant
+
+**How it showed.** Delete a namespace, create another of its name, and run `varve ns rm NAME --namespace-id NAME=OLD`. The new one was deleted, with its files, and even without `--yes` nothing was asked.
+So it was without the flag, if the name changed hands after `ns rm` had looked at it, as while its question stood. And `ns set --public` with the old ID opened the new one to everybody.
+
+**Cause.** The client took "not found" for a deletion that had stopped half way, and looked the name up in the directory, which gave it the successor's ID. `DeleteNamespace` and `SetPublic` ignored the header that says which namespace is meant.
+
+**Fix.** Both heed it, and answer `not_found`. A deletion then goes by that ID to its end. `SetPublic` checks just before it asks the root, so the name could still change hands between the two.
+
+**Tests.** `TestARemovalThatGivesANamespacesIDSparesItsSuccessor`, `TestARemovalSparesTheSuccessorOfTheNamespaceThatItLookedAt`, `TestASuccessorIsNotMadePublic…`.
+
+**Cost.** A `SetPublic` that gives an ID asks the root once more.
