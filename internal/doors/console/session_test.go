@@ -17,7 +17,7 @@ func TestASessionEndsAndCannotBeAltered(t *testing.T) {
 	if key := d.provedKey(session, time.Unix(1000, 0)); key != "" {
 		t.Errorf("a session that has ended proves %q", key)
 	}
-	for _, forged := range []string{"", "1000.VKONE", "1000.VKONE.", "1" + session, strings.Replace(session, "ONE", "TWO", 1)} {
+	for _, forged := range []string{"", "1000.VKONE", "1000.VKONE.", "1" + session, strings.Replace(session, "ONE", "TWO", 1), strings.Replace(session, ".7.", ".8.", 1)} {
 		if key := d.provedKey(forged, time.Unix(999, 0)); key != "" {
 			t.Errorf("%q proves %q", forged, key)
 		}
