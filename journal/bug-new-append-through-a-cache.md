@@ -9,9 +9,18 @@
 The first fix missed a cache with another layer beneath it, such as `dir::`, and the mode `r+`. And `open_files` uploads each file twice, so a write between the two made an append that had been applied
 raise `Conflict`, and a retry would have doubled it. The second upload is now left out.
 
-**What is left** (`fsspec-shared-cache`). A cache has one local file for a path, so two who write it at once, in any mode, write into the same file, and one's `close` uploads what the other has written so far.
-`test/python/unheard_test.go` shows it as an expected failure. A file for each writer is left to try; the cache's reads, and its transaction, go by the shared name.
+**Two writers of a path** (`fsspec-shared-cache`). A cache had one local file for a path, so one writer's `close` uploaded what another had written so far, and the cache served it to readers.
+Each writer now has a file of its own. It becomes the cache's copy once it is published, or, in the cache's transaction, once it is closed.
 
-**Tests.** `python/tests/test_races.py`, from `test_an_append_through_a_cache_undoes_no_other` on.
+Five more ways were found with that, and fixed:
 
-**Cost.** Each such append reads the file once more.
+- A pickled append lost its condition. The notes now travel with it.
+- The transaction of `filecache::` uploaded each file again at its end, with no condition.
+- So did `open_files` in the mode `x`.
+- A transaction of `simplecache::` whose upload failed never ended, so later writes were silently never uploaded.
+- The cache served the files of a transaction that had failed.
+
+**Tests.** `python/tests/test_races.py`, from `test_an_append_through_a_cache_undoes_no_other` on, and `test_cached_writers.py`.
+
+**Cost.** Each such append reads the file once more, and copies it locally, as does each file of a transaction. The mode `x` is refused at `close` even where the cache has a copy.
+Of a pickled file and its original, only one can be closed: the other then raises `FileNotFoundError`.

@@ -144,9 +144,10 @@ def given_up(opener):
 
 @pytest.mark.filterwarnings("ignore:.*was not published")
 @pytest.mark.parametrize("leave", [lambda opener: half(opener()), given_up], ids=["open", "dropped"])
-def test_a_transaction_with_a_file_that_was_not_closed_commits_nothing(client, ns, leave):
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_transaction_with_a_file_that_was_not_closed_commits_nothing(client, ns, leave, mode):
     fs, held = fsspec.filesystem("varve"), []
     with pytest.raises(varve.Invalid, match="was not closed"), fs.transaction:
         fs.pipe(f"{ns}/whole", b"")
-        held.append(leave(lambda: fs.open(f"{ns}/a", "w")))
+        held.append(leave(lambda: fs.open(f"{ns}/a", mode)))
     assert (client.namespace(ns).head, client.namespace(ns).transactions) == (0, 0)

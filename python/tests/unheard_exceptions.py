@@ -1,7 +1,8 @@
-"""Files that are never closed, and that the library misjudges. It prints the names of those that are published."""
+"""Files that are never closed, and that the library misjudges. It prints those that are published, with their contents."""
 
 import gc
 import gzip
+import io
 import pickle
 import subprocess
 import sys
@@ -30,7 +31,7 @@ def swallow(file):
 def write_members():
     file = fs.open("unheard/members", "wb")
     with gzip.open(file, "wb") as member:
-        member.write(b"first")
+        member.write(b"half")
     raise ZeroDivisionError
 
 
@@ -55,6 +56,7 @@ def write_in_steps():
 # Halves.
 swallow(fs.open("unheard/outlived", "wb"))
 swallow(PyFileSystem(FSSpecHandler(fs)).open_output_stream("unheard/arrow", buffer_size=99))
+swallow(io.BufferedWriter(fsspec.open("simplecache::varve://unheard/wrapped", "wb").open()))
 with suppress(pickle.PicklingError):
     pickle.dump([bytes(100_000), lambda: 1], fs.open("unheard/argument", "wb"))
 with suppress(ZeroDivisionError):
@@ -76,13 +78,8 @@ gc.collect()
 fsspec.open("simplecache::varve://unheard/cached", "wb").open().write(b"whole")
 subprocess.run([sys.executable, "-c", JOB + "f = fs.open('unheard/exit', 'wb'); f.write(b'whole')"], check=True)
 
-# Another bug: these two are one local file.
-first, second = (fsspec.open("simplecache::varve://unheard/shared", "wb").open() for _ in range(2))
-second.write(b"half")
-second.flush()
-first.close()
-if client.read("unheard/shared") == b"half":
-    print("mixed")
-
 for published in client.ls("unheard"):
-    print(published.path)
+    data = client.read(f"unheard/{published.path}")
+    if published.path == "argument":  # It has the first item, and not the mark of a pickle's end.
+        data = b"half" if data.endswith(bytes(100_000)) else data
+    print(published.path, (gzip.decompress(data) if published.path == "members" else data).decode())

@@ -1,17 +1,20 @@
 """fsspec's caches keep a file themselves, and upload it with an ordinary `put`, however its writing has ended.
 
 They offer no hook. So their file is made to note how it was closed, which changes nothing for any other file system.
+And it is given a name of its own, since all who use a path would share one. Only a whole file becomes the cache's copy.
 """
 
 import hashlib
 import os
+import shutil
 import sys
 import weakref
 from collections.abc import Callable
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import Any
 
-from fsspec.implementations.cached import LocalTempFile
+from fsspec.implementations.cached import LocalTempFile, WriteCachedTransaction
 
 from ._unwinding import check_noticeable, releases_exception, warn_of_failure, warn_unfinished
 from .errors import Invalid
@@ -19,17 +22,25 @@ from .errors import Invalid
 
 @dataclass
 class _Notes:
+    #: The name of the cache's copy of the path.
+    copy: str
+    #: The digest of what it appends to, or changes.
+    base: bytes | None = None
+    #: Whether the path must have no file.
+    new: bool = False
     #: What was being handled when it was opened. A handler may write a whole file of its own.
-    handled: BaseException | None
+    handled: BaseException | None = field(default_factory=lambda: sys.exc_info()[1])
     #: What has cut it short.
     exception: BaseException | None = None
     dropped: bool = False
     #: Whether a finalizer is closing it, so that nobody would hear of a failure.
     unheard: bool = False
-    uploaded: bool = False
-    #: The digest of what it appends to, or changes.
-    base: bytes | None = None
+    #: Removes the writer's file when the writer goes.
+    sweep: Any = None
     appended: bool = False
+
+    def __reduce__(self) -> Any:
+        return _Notes, (self.copy, self.base, self.new)
 
     def note_end(self) -> None:
         exception = sys.exc_info()[1]
@@ -37,17 +48,48 @@ class _Notes:
 
 
 _files: "weakref.WeakValueDictionary[str, Any]" = weakref.WeakValueDictionary()
-_open_plainly, _close_plainly = LocalTempFile.__init__, LocalTempFile.close
+_open_plainly, _close_plainly, _commit_plainly = LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.commit
+_reduce_plainly, _complete_plainly = LocalTempFile.__reduce__, WriteCachedTransaction.complete
 
 
-def _open(file: Any, *arguments: Any, **options: Any) -> None:
-    _open_plainly(file, *arguments, **options)
-    if not _is_for_varve(file.fs):
+def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> None:
+    # Only the caches give `fn` by name. One that is unpickled goes on with its file, and brings its notes.
+    if "fn" not in options or not _is_for_varve(fs):
+        _open_plainly(file, fs, path, *arguments, **options)
         return
-    file._varve, _files[file.fn] = _Notes(sys.exc_info()[1]), file
-    # One that is unpickled has the mode r+ too, but goes on with a new file. Only the caches give `fn` by name.
-    if "a" in file.mode or "r" in file.mode and "fn" in options:
-        file._varve.base = _digest_local(file.fn)
+    notes, mode = _Notes(options["fn"]), options.get("mode", "wb")
+    local = _name_beside(notes.copy)
+    notes.sweep = weakref.finalize(file, _sweep, local, os.getpid())
+    notes.sweep.atexit = False  # Python closes its files later than that.
+    if "a" in mode or "r" in mode:
+        with suppress(FileNotFoundError):
+            shutil.copyfile(notes.copy, local)
+    _open_plainly(file, fs, path, *arguments, **{**options, "fn": local})
+    if "w" not in mode:
+        notes.base, notes.new = _digest_local(local), "x" in mode
+    file._varve, _files[local] = notes, file
+
+
+def _name_beside(copy: str) -> str:
+    return os.path.join(os.path.dirname(copy), f"varve-{os.urandom(16).hex()}")
+
+
+def _sweep(local: str, pid: int) -> None:
+    if pid == os.getpid():  # A forked child must not remove its parent's.
+        _remove(local)
+
+
+def _remove(local: str) -> None:
+    with suppress(FileNotFoundError):
+        os.remove(local)
+
+
+def _reduce(file: Any) -> Any:
+    if not (notes := vars(file).get("_varve")):
+        return _reduce_plainly(file)
+    if notes.sweep:  # Whoever unpickles it needs the file.
+        notes.sweep.detach()
+    return *_reduce_plainly(file), {"_varve": notes}
 
 
 def _is_for_varve(fs: Any) -> bool:
@@ -72,9 +114,44 @@ def _close(file: Any) -> None:
     _files[file.fn] = file
     with warn_of_failure(file.path, notes.unheard and not notes.dropped):
         _close_plainly(file)
+    if not file.autocommit and notes.exception is None and not notes.dropped:  # The cache's transaction reads its own writes.
+        os.replace(shutil.copyfile(file.fn, _name_beside(notes.copy)), notes.copy)
+
+
+def _commit(file: Any) -> None:
+    if not (notes := vars(file).get("_varve")):
+        _commit_plainly(file)
+        return
+    if file.fn == notes.copy:
+        return  # It has been published. The transaction of `filecache::` asks again.
+    _files[file.fn] = file
+    try:
+        _commit_plainly(file)
+    except BaseException:
+        _remove(notes.copy)  # It may be old.
+        raise
+    if file.closed:
+        with suppress(FileNotFoundError):  # The cache has been cleared.
+            os.replace(file.fn, notes.copy)
+        file.fn = notes.copy
+
+
+def _complete(transaction: Any, commit: bool = True) -> None:
+    ours, committed = [file._varve for file in transaction.files if hasattr(file, "_varve")], False
+    try:
+        _complete_plainly(transaction, commit)
+        committed = commit
+    finally:
+        if ours and not committed:
+            for notes in ours:
+                notes.dropped = True
+                _remove(notes.copy)  # Or the cache would serve it as the file.
+            if transaction.fs is not None:  # Or the cache would stay in it, and never upload what is written later.
+                _complete_plainly(transaction, False)
 
 
 LocalTempFile.__init__, LocalTempFile.close, LocalTempFile._dealloc_warn = _open, _close, _dealloc_warn
+LocalTempFile.commit, LocalTempFile.__reduce__, WriteCachedTransaction.complete = _commit, _reduce, _complete
 
 
 def digest(file: Any) -> bytes:
@@ -94,9 +171,11 @@ class Append:
     """A local file that goes on from the cache's copy. That copy may be old, or never have been fetched."""
 
     base: bytes
+    new: bool
     #: Whether it has been published already, just as it is. Those of `open_files` are uploaded twice.
     done: bool
     note_published: Callable[[], None]
+    forget_copy: Callable[[], None]
 
 
 def appended_to(local: str) -> Append | None:
@@ -107,24 +186,23 @@ def appended_to(local: str) -> Append | None:
     now = _digest_local(local)
 
     def note_published() -> None:
-        notes.base, notes.appended = now, True
+        notes.base, notes.appended, notes.new = now, True, False
 
-    return Append(notes.base, notes.appended and now == notes.base, note_published)
+    return Append(notes.base, notes.new, notes.appended and now == notes.base, note_published, lambda: _remove(notes.copy))
 
 
-def check_whole(local: str, path: str) -> bool:
-    """Raises if a local file is one that a cache was writing, and that was cut short. Returns whether it must be new."""
-    if (file := _files.pop(local, None)) is None:
-        return False
+def check_whole(local: str, path: str) -> None:
+    """Raises if a local file is one that a cache was writing, and that was cut short."""
+    if (file := _files.get(local)) is None:
+        return
     notes = file._varve
     if not file.closed:  # Those of `open_files` are uploaded first, without what they still buffer, and again when closed.
         notes.note_end()
         notes.dropped |= not file.autocommit  # It is the end of the cache's transaction.
         file.fh.flush()
     if notes.exception is None and not notes.dropped:
-        again, notes.uploaded = notes.uploaded, True
-        return "x" in file.mode and not again
-    os.remove(local)  # Or the cache would serve it as the file.
+        return
+    os.remove(local)
     if notes.dropped or notes.exception is None:
         warn_unfinished(path)
         raise Invalid(f"{path} was not published, since its writer did not close it")

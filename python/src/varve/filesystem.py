@@ -176,16 +176,15 @@ class VarveFileSystem(AbstractFileSystem):
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
         os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
         append = appended_to(lpath)
-        if check_whole(lpath, rpath):
-            mode = "create"
+        check_whole(lpath, rpath)
         if append is not None and append.done:
             return  # To check it again could call it a conflict, although it has been applied.
         if append is not None:
             at = self._locate(rpath, write=True)
-            condition, old = self._find_old(at)
+            condition, old = ({"if_version": ABSENT}, None) if append.new else self._find_old(at)
             with old or io.BytesIO() as content:
                 if digest(content) != append.base:
-                    os.remove(lpath)  # So the next attempt begins with what is there.
+                    append.forget_copy()  # So the next attempt begins with what is there.
                     raise Conflict(f"{at} is not what the cache has appended to; nothing was applied")
             with self._bulk(callback) as call:
                 call.changes[at.with_path("")].append(_put(at, Path(lpath), options, **condition))
