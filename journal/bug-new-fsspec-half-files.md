@@ -40,7 +40,7 @@ had saved nothing.
 The first could have been mended by giving up on pyarrow, but not the second: a whole file followed by a harmless exception, and a half that outlives its handler, make the same calls and raise the same exceptions.
 One of the two must be misjudged. A half comes of a program that has had an exception, and the version before it is kept; a whole file that is discarded is gone, from a program in which nothing failed. So the half is the lesser harm.
 
-**What is left** (`fsspec-dropped-file`) is listed in `docs/limits.md`. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows eight halves and three lost files, as expected failures.
+**What is left** (`fsspec-dropped-file`) is listed in `docs/limits.md`. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows nine halves and three lost files, as expected failures.
 
 **Tests.** `python/tests/test_unclosed.py`, `test_dropped.py` and `test_unwinding.py`; `test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on. They run on Python 3.11.
 
