@@ -4,7 +4,7 @@
 The rollback so came to put the old one back. That had rotted unseen, and the rollback was acknowledged. A merge with `ours`, of a transaction that has rolled back, comes to name files in the same way.
 
 **Cause.** The stores read what a commit names when it is asked for ([bug 5](bug-05-copies-of-lost-bytes.md#rot-all-of-it)), and a rollback names only what differs. Its last question read no more than the first 64 MiB.
-Copies and moves are safe: a file that comes to them late has just been read or received for its own commit.
+A copy or move whose source is replaced is safe, since the late file has just been read or received for its own commit. So is a revert, which copies from a numbered version.
 
 **Fix.** The leader remembers which packs it has had read for a commit. In the last question about one that restores, it has the others read (`upkeep/confirm`).
 
@@ -12,12 +12,22 @@ Copies and moves are safe: a file that comes to them late has just been read or 
 
 **Cost.** A large rollback looks its files up once more, and keeps its turn while the late ones are read. One of over 65,536 packs may have them all read again then. No format changes.
 
-## Still open
+## After the last question
 
-A file that is overwritten after the last question has looked at its path is put back unread. For a small rollback that is the way from its gateway's question into the log. Unlike in
-[`loss-in-flight`](bug-03-old-receipts.md#still-open-the-answers-way-into-the-log), the rot may be old. The overwriting version stays in the history, and reads.
+A file that was overwritten after the last question had looked at its path was still put back unread, by small rollbacks too. So it was by a rollback on a branch and by a merge with `ours`.
+A copy from `~1` had the same fault, since every commit makes that another old version, and so had one from a version or snapshot that came to be after its question.
 
-It can be fixed, and that has not been tried. The log would have to refuse a rollback's answer once it has come to name another file, and, so that it ever ends in a busy folder, hold up that folder's writers while it asks again.
-That needs new fields for small and large commits, and stops a namespace's writers for as long as a question takes. To read the whole old version at first would also do, but a rollback of one file would then take as long as a move of all.
+**Fix.** The log takes no answer that is older than such a write, and each second attempt is one that cannot be overtaken (`overtaken.go`, in `namespace` and `gateway`).
 
-`TestARollbackThatIsOvertakenOnItsWayToTheLogPutsBackNoRottenFile` in `internal/gateway` shows it, as the expected failure `overtaken-rollback`.
+| What | How the log knows | What follows |
+| --- | --- | --- |
+| A small commit | It brings the head from before its question. | It is spilled. |
+| A commit that waits | It comes to put back a file after its question was put. | It asks again, and its folders' writers wait for the answer, or for a new leader. |
+| A merge with `ours` of a rollback | | It always waits, if the head has moved. |
+| A write to a branch or transaction | It brings the head, or a stamp of the transaction's writes. | The stores read all that it could name. |
+| A source that is not there yet | The gateway marks the commit as unconfirmed. | `not_found` as before, or `unavailable` if it has just come. |
+
+**Tests.** `overtaken_test.go` in both packages. Each but `TestRollbacksEndUnderSteadyWriters`, which guards against starving, fails without the fix.
+
+**Cost.** New fields: `asked_head` and `asked_stamp` in a `Commit`, `overtaken` and `holding_index` in a `StagedCommit`, and two in answers. Entries of format 2.10 lack them, and apply as they did.
+A rollback, or a copy from `~N`, takes one more round, and such a copy joins no batch. What an overtaken one costs is in [limits](../docs/limits.md#between-the-question-and-the-commit).

@@ -15,3 +15,6 @@ A gateway renews an upload for as long as it completes it.
 
 **Cost.** If a pack cannot be read without a disk that hangs on a living node, its large commit is refused after 5 minutes, or when the store is marked dead, where it took 16 s. In its last question it keeps its turn for that long.
 Stores that are dead or cut off fail it as soon as before.
+
+**Later.** The last question about a large write to a branch still gave up after 16 s, so it was `unavailable` on stores that read 1.3 MiB a second. It now waits as the others do, and its client hears nothing meanwhile.
+`TestALargeWriteToABranchWaitsForBusyStoresInItsLastQuestion` fails without that.

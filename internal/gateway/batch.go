@@ -253,7 +253,7 @@ func failUploads(members []*member, err error) (others []*member) {
 
 // small reports whether the publish may join a batch: it is a commit of a few files, none of whose bytes has left yet.
 func (p *Publish) small() bool {
-	return p.to.Transaction == "" && p.spill == nil && len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
+	return p.to.Transaction == "" && p.spill == nil && p.asked.head == nil && len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
 		!slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.Recursive }) &&
 		(p.upload == nil || !p.upload.began && p.upload.filled <= maxMemberBytes)
 }

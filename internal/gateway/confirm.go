@@ -98,6 +98,9 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 	if len(reusing) == 0 || spills {
 		return unread, nil
 	}
+	if err := p.noteMoment(reusing); err != nil {
+		return false, err
+	}
 	many, err := p.confirm(r, &pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing}, p.to.Transaction != "")
 	return unread || many, err
 }
@@ -167,7 +170,7 @@ func (g *Gateway) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, on 
 			// If they have become many, other commits have just had the stores read the rest.
 			unconfirmed, many, err := g.asker.Few(ctx, ns, asked)
 			if many && err == nil {
-				unconfirmed, err = g.asker.Present(ctx, ns, asked)
+				unconfirmed, err = g.asker.Awaiting().Present(ctx, ns, asked)
 			}
 			if unconfirmed != nil || err != nil {
 				return false

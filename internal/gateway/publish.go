@@ -84,6 +84,7 @@ type Publish struct {
 	unconfirmed *errs.Error
 	grounds     grounds
 	readings    []*reading
+	asked       moment
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
 
@@ -196,6 +197,7 @@ func (p *Publish) makeRoom(bytes int64) error {
 // takePiece waits for every shard's receipt, and returns the piece as a command's.
 func (p *Publish) takePiece() (piece *pb.Commit, err error) {
 	piece = &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Transaction: p.to.Transaction, Unconfirmed: p.unconfirmed}
+	piece.AskedHead, piece.AskedStamp = p.asked.head, p.asked.stamp
 	if p.upload != nil {
 		p.fresh, p.upload.skipped = !p.upload.began, nil
 		piece.Packs, err = p.upload.flush()
@@ -236,6 +238,11 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 			return r.conclude(p.ctx, result, err)
 		}
 	}
+	return p.commitConfirmed(r, options, spills)
+}
+
+// commitConfirmed follows the stores' answer about what the last piece reuses.
+func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, spills bool) (*varvepb.Outcome, error) {
 	piece, err := p.takePiece()
 	if err != nil {
 		return nil, r.doubt.Explain(err)
@@ -247,7 +254,10 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if !spills {
 		piece.Options = options
 		result, err := p.send(piece, r)
-		if err != nil || !result.TooLarge {
+		if result.GetOvertaken() && p.to.Transaction != "" {
+			result, err = p.sendOvertaken(piece, r, result)
+		}
+		if err != nil || !result.TooLarge && (!result.Overtaken || p.to.Transaction != "") {
 			return r.conclude(p.ctx, result, err)
 		}
 		piece.Options = nil

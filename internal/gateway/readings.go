@@ -36,6 +36,8 @@ type reading struct {
 	began  time.Time
 	cancel context.CancelFunc
 	expiry *time.Timer
+	// asked is the first attempt's. A later one's own would say that nothing had overtaken it.
+	asked moment
 	// done is closed once these are set.
 	done        chan struct{}
 	unconfirmed *errs.Error
@@ -43,7 +45,7 @@ type reading struct {
 }
 
 // joinReading begins one if there is none.
-func (g *Gateway) joinReading(ns *clusterpb.Namespace, asked *pb.ListReferences) (*reading, error) {
+func (g *Gateway) joinReading(ns *clusterpb.Namespace, asked *pb.ListReferences, at moment) (*reading, error) {
 	encoded, err := asked.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -58,7 +60,7 @@ func (g *Gateway) joinReading(ns *clusterpb.Namespace, asked *pb.ListReferences)
 		return nil, errs.New(errs.Overloaded, "too many large writes are being checked; nothing was applied")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &reading{key: key, began: time.Now(), cancel: cancel, done: make(chan struct{})}
+	r := &reading{key: key, began: time.Now(), cancel: cancel, asked: at, done: make(chan struct{})}
 	r.expiry, all.open[key] = time.AfterFunc(readingLife, func() { all.end(r) }), r
 	go func() {
 		defer close(r.done)
@@ -79,7 +81,7 @@ func (all *readings) end(r *reading) {
 
 // awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
 func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
-	reading, err := p.g.joinReading(p.ns, asked)
+	reading, err := p.g.joinReading(p.ns, asked, p.asked)
 	if err != nil {
 		return err
 	}
@@ -90,7 +92,7 @@ func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
 		}
 		select {
 		case <-reading.done:
-			p.unconfirmed = reading.unconfirmed.CloneVT()
+			p.unconfirmed, p.asked = reading.unconfirmed.CloneVT(), reading.asked
 			p.grounds.join(grounds{[]*pb.ListReferences{asked}, reading.began})
 			return errs.Copy(reading.err)
 		case <-p.ctx.Done():

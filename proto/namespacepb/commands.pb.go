@@ -700,7 +700,11 @@ type Commit struct {
 	Call    []byte   `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
 	Attempt *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// If a write to a client's transaction becomes a job, its request is answered when that ends. Only older logs lack this.
-	Awaited       bool `protobuf:"varint,195,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited bool `protobuf:"varint,195,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// For a rollback, or a source such as ~1: the head, and its transaction's stamp, from before the stores were asked.
+	// It is `overtaken` if it may have come to name other files. Entries of format 2.10 have neither.
+	AskedHead     *uint64 `protobuf:"varint,345,opt,name=asked_head,json=askedHead,proto3,oneof" json:"asked_head,omitempty"`
+	AskedStamp    []byte  `protobuf:"bytes,346,opt,name=asked_stamp,json=askedStamp,proto3" json:"asked_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +807,20 @@ func (x *Commit) GetAwaited() bool {
 		return x.Awaited
 	}
 	return false
+}
+
+func (x *Commit) GetAskedHead() uint64 {
+	if x != nil && x.AskedHead != nil {
+		return *x.AskedHead
+	}
+	return 0
+}
+
+func (x *Commit) GetAskedStamp() []byte {
+	if x != nil {
+		return x.AskedStamp
+	}
+	return nil
 }
 
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
@@ -2164,6 +2182,8 @@ type Result struct {
 	Refusals []*Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// With an error: the commit is too large for one entry. The request may be sent again as a spill.
 	TooLarge bool `protobuf:"varint,6,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
+	// With an error: the commit may name an old file that the stores were not asked about. The request may be sent again.
+	Overtaken bool `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// With an error: a change to a folder, in a transaction, has found no file before this path. The request may be sent again to look on.
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	// For Advance: collection had more to do than one piece.
@@ -2242,6 +2262,13 @@ func (x *Result) GetRefusals() []*Refusal {
 func (x *Result) GetTooLarge() bool {
 	if x != nil {
 		return x.TooLarge
+	}
+	return false
+}
+
+func (x *Result) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
 	}
 	return false
 }
@@ -3360,7 +3387,9 @@ type References struct {
 	Jobs        []*Change       `protobuf:"bytes,7,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	FromPack    *blockpb.PackId `protobuf:"bytes,8,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
 	// If there is more of some files: how many pages all the namespace's packs would fill.
-	PagesOfAll    uint64 `protobuf:"varint,9,opt,name=pages_of_all,json=pagesOfAll,proto3" json:"pages_of_all,omitempty"`
+	PagesOfAll uint64 `protobuf:"varint,9,opt,name=pages_of_all,json=pagesOfAll,proto3" json:"pages_of_all,omitempty"`
+	// Some change's source is a version or snapshot that is not there, and may yet be.
+	Unresolved    bool `protobuf:"varint,345,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3456,6 +3485,13 @@ func (x *References) GetPagesOfAll() uint64 {
 		return x.PagesOfAll
 	}
 	return 0
+}
+
+func (x *References) GetUnresolved() bool {
+	if x != nil {
+		return x.Unresolved
+	}
+	return false
 }
 
 type ListTransactions struct {
@@ -5377,7 +5413,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
 	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\x94\x03\n" +
+	"\x02op\"\xea\x03\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -5390,7 +5426,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x13\n" +
 	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x123\n" +
 	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12\x19\n" +
-	"\aawaited\x18\xc3\x01 \x01(\bR\aawaitedJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\aawaited\x18\xc3\x01 \x01(\bR\aawaited\x12#\n" +
+	"\n" +
+	"asked_head\x18\xd9\x02 \x01(\x04H\x00R\taskedHead\x88\x01\x01\x12 \n" +
+	"\vasked_stamp\x18\xda\x02 \x01(\fR\n" +
+	"askedStampB\r\n" +
+	"\v_asked_headJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
@@ -5482,12 +5523,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xc3\x04\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xe2\x04\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
-	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1b\n" +
+	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1d\n" +
+	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x123\n" +
 	"\breserved\x18( \x01(\v2\x17.varve.namespace.ResultR\breserved\x12,\n" +
@@ -5584,7 +5626,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"OF_INTENTS\x10\x02\x12\x11\n" +
 	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06OF_ALL\x10\x04\"\xb6\x02\n" +
+	"\x06OF_ALL\x10\x04\"\xd7\x02\n" +
 	"\n" +
 	"References\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
@@ -5597,7 +5639,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04jobs\x18\a \x03(\v2\x17.varve.namespace.ChangeR\x04jobs\x120\n" +
 	"\tfrom_pack\x18\b \x01(\v2\x13.varve.block.PackIdR\bfromPack\x12 \n" +
 	"\fpages_of_all\x18\t \x01(\x04R\n" +
-	"pagesOfAll\".\n" +
+	"pagesOfAll\x12\x1f\n" +
+	"\n" +
+	"unresolved\x18\xd9\x02 \x01(\bR\n" +
+	"unresolved\".\n" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
@@ -6083,6 +6128,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Vouch)(nil),
 		(*Command_Batch)(nil),
 	}
+	file_namespacepb_commands_proto_msgTypes[2].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[23].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[28].OneofWrappers = []any{
 		(*Query_Locate)(nil),

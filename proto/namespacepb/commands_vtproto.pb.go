@@ -343,6 +343,15 @@ func (m *Commit) CloneVT() *Commit {
 		copy(tmpBytes, rhs)
 		r.Call = tmpBytes
 	}
+	if rhs := m.AskedHead; rhs != nil {
+		tmpVal := *rhs
+		r.AskedHead = &tmpVal
+	}
+	if rhs := m.AskedStamp; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AskedStamp = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -921,6 +930,7 @@ func (m *Result) CloneVT() *Result {
 	}
 	r := new(Result)
 	r.TooLarge = m.TooLarge
+	r.Overtaken = m.Overtaken
 	r.SeekFrom = m.SeekFrom
 	r.More = m.More
 	r.Reserved = m.Reserved.CloneVT()
@@ -1438,6 +1448,7 @@ func (m *References) CloneVT() *References {
 	r.From = m.From
 	r.FromBlock = m.FromBlock
 	r.PagesOfAll = m.PagesOfAll
+	r.Unresolved = m.Unresolved
 	if rhs := m.Packs; rhs != nil {
 		tmpContainer := make([]*blockpb.Pack, len(rhs))
 		for k, v := range rhs {
@@ -2936,6 +2947,22 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AskedStamp) > 0 {
+		i -= len(m.AskedStamp)
+		copy(dAtA[i:], m.AskedStamp)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AskedStamp)))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.AskedHead != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AskedHead))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Attempt != nil {
 		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
@@ -4506,6 +4533,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Overtaken {
+		i--
+		if m.Overtaken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.RemovedSnapshot) > 0 {
 		i -= len(m.RemovedSnapshot)
 		copy(dAtA[i:], m.RemovedSnapshot)
@@ -5826,6 +5865,18 @@ func (m *References) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unresolved {
+		i--
+		if m.Unresolved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.PagesOfAll != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PagesOfAll))
@@ -8545,6 +8596,13 @@ func (m *Commit) SizeVT() (n int) {
 		l = m.Attempt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AskedHead != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AskedHead))
+	}
+	l = len(m.AskedStamp)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9156,6 +9214,9 @@ func (m *Result) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Overtaken {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9745,6 +9806,9 @@ func (m *References) SizeVT() (n int) {
 	}
 	if m.PagesOfAll != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PagesOfAll))
+	}
+	if m.Unresolved {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12312,6 +12376,60 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Attempt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 345:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedHead", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskedHead = &v
+		case 346:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedStamp", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AskedStamp = append(m.AskedStamp[:0], dAtA[iNdEx:postIndex]...)
+			if m.AskedStamp == nil {
+				m.AskedStamp = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -15697,6 +15815,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemovedSnapshot = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 345:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overtaken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18520,6 +18658,26 @@ func (m *References) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 345:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unresolved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unresolved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -565,8 +565,11 @@ type StagedCommit struct {
 	// An intent that cannot be read has been written behind the check, which must so begin again.
 	Recheck bool `protobuf:"varint,65,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	// The entry that ended its check, since when the stores are to be asked again; and the one that brought their answer.
-	AskedIndex    uint64 `protobuf:"varint,165,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
-	VouchedIndex  uint64 `protobuf:"varint,166,opt,name=vouched_index,json=vouchedIndex,proto3" json:"vouched_index,omitempty"`
+	AskedIndex   uint64 `protobuf:"varint,165,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
+	VouchedIndex uint64 `protobuf:"varint,166,opt,name=vouched_index,json=vouchedIndex,proto3" json:"vouched_index,omitempty"`
+	// Since they were asked it has come to put back another file. Then the entry that asks again, and holds up the writers of its folders.
+	Overtaken     bool   `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	HoldingIndex  uint64 `protobuf:"varint,346,opt,name=holding_index,json=holdingIndex,proto3" json:"holding_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +733,20 @@ func (x *StagedCommit) GetAskedIndex() uint64 {
 func (x *StagedCommit) GetVouchedIndex() uint64 {
 	if x != nil {
 		return x.VouchedIndex
+	}
+	return 0
+}
+
+func (x *StagedCommit) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
+func (x *StagedCommit) GetHoldingIndex() uint64 {
+	if x != nil {
+		return x.HoldingIndex
 	}
 	return 0
 }
@@ -2816,7 +2833,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\fraised_index\x18W \x01(\x04R\vraisedIndex\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xb9\x04\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xfe\x04\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -2840,7 +2857,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\arecheck\x18A \x01(\bR\arecheck\x12 \n" +
 	"\vasked_index\x18\xa5\x01 \x01(\x04R\n" +
 	"askedIndex\x12$\n" +
-	"\rvouched_index\x18\xa6\x01 \x01(\x04R\fvouchedIndex\"\xff\x01\n" +
+	"\rvouched_index\x18\xa6\x01 \x01(\x04R\fvouchedIndex\x12\x1d\n" +
+	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x12$\n" +
+	"\rholding_index\x18\xda\x02 \x01(\x04R\fholdingIndex\"\xff\x01\n" +
 	"\x04File\x12\x14\n" +
 	"\x05birth\x18\x01 \x01(\x04R\x05birth\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12*\n" +

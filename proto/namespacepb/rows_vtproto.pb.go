@@ -133,6 +133,8 @@ func (m *StagedCommit) CloneVT() *StagedCommit {
 	r.Recheck = m.Recheck
 	r.AskedIndex = m.AskedIndex
 	r.VouchedIndex = m.VouchedIndex
+	r.Overtaken = m.Overtaken
+	r.HoldingIndex = m.HoldingIndex
 	if rhs := m.Mend; rhs != nil {
 		tmpContainer := make([]*blockpb.PackId, len(rhs))
 		for k, v := range rhs {
@@ -1301,6 +1303,25 @@ func (m *StagedCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldingIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldingIndex))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.Overtaken {
+		i--
+		if m.Overtaken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.VouchedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VouchedIndex))
@@ -3677,6 +3698,12 @@ func (m *StagedCommit) SizeVT() (n int) {
 	}
 	if m.VouchedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VouchedIndex))
+	}
+	if m.Overtaken {
+		n += 3
+	}
+	if m.HoldingIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldingIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6119,6 +6146,45 @@ func (m *StagedCommit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VouchedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 345:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overtaken = bool(v != 0)
+		case 346:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldingIndex", wireType)
+			}
+			m.HoldingIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HoldingIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -38,6 +38,8 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return failed(err)
 	case len(p.edits) == 0 && !slices.ContainsFunc(commit.Changes, restores):
 		return failed(errNothingToCommit())
+	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead)):
+		return refuseOvertaken()
 	case s.holdsUp(p.eachPath):
 		return failed(errHeldUp())
 	}

@@ -38,7 +38,9 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 		s.reference(intent.File)
 		s.batch.Put(numberTextKey(tableIntents, lease.Id, path), intent)
 		t.Intents++
-		s.noteLate(l, intent)
+		if s.noteLate(l, intent); intent.File != nil {
+			noteOvertaken(l)
+		}
 		s.leases.renew(lease, s.header.LoggedMs)
 	}
 	return intent

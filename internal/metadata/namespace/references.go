@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -99,6 +100,8 @@ func (p *referencePage) addChange(base tree, c *pb.Change) {
 	if ref := sourceRef(change); ref != "" {
 		version, err := resolve(p.rows, p.header, ref)
 		if err != nil {
+			parsed, _ := names.ParseRef(ref)
+			p.Unresolved = p.Unresolved || !parsed.Numbered || parsed.Version > p.header.Head
 			return
 		}
 		source = treeAt(p.rows, p.header, version)

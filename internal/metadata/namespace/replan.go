@@ -50,10 +50,13 @@ func markStale(l *pb.StagedCommit, path string) {
 // plan them again. Else a busy folder could keep the spill from ever catching up.
 func (s step) holdsUp(paths iter.Seq[string]) bool {
 	l := s.header.StagedCommit
-	if l.GetStaleLimit() == 0 && len(l.GetStale()) < maxStale {
+	if l.GetStaleLimit() == 0 && len(l.GetStale()) < maxStale && !s.holding() {
 		return false
 	}
 	room := int(l.StaleLimit) - len(l.Stale)
+	if s.holding() {
+		room = 0
+	}
 	for path := range paths {
 		if s.claimed(l.Lease, path) {
 			if room--; room < 0 {
@@ -146,6 +149,8 @@ func (s step) replanChange(lease *pb.Lease, c *pb.Change, path string) error {
 		return nil // It names a folder's marker, and not what lies in the folder.
 	}
 	target := targetPath(c.Change, path)
+	l := s.header.StagedCommit
+	unasked := l.GetAskedIndex() != 0 && restores(c) && !s.wrote(lease.Id, c.Id, target)
 	s.takeBack(lease, c.Id, path, target)
 	p, err := s.planPath(c, path)
 	if err != nil {
@@ -155,8 +160,17 @@ func (s step) replanChange(lease *pb.Lease, c *pb.Change, path string) error {
 		if err := s.clearStaleWrite(lease, target); err != nil {
 			return err
 		}
+		if unasked {
+			noteOvertaken(l)
+		}
 	}
 	return s.intend(lease, p)
+}
+
+// wrote reports whether a change has a file among a spill's intents at a path.
+func (s step) wrote(lease uint64, changeID []byte, path string) bool {
+	intent := s.intentAt(lease, path)
+	return intent.GetFile() != nil && bytes.Equal(intent.ChangeId, changeID)
 }
 
 // takeBack removes the file that a change wrote at the target, and the deletion of a source that has gone by itself.

@@ -56,6 +56,9 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := s.checkCompletion(completed); err != nil {
 		return failed(err)
 	}
+	if s.overtakenIn(lease, commit) {
+		return refuseOvertaken()
+	}
 	s.nameChanges(t, commit.Changes)
 	p, jobs, err := s.planStage(lease, commit.Changes)
 	if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && err == nil {

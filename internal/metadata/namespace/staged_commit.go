@@ -54,7 +54,9 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	if commit.Unconfirmed != nil {
 		return s.refuseUnconfirmed(lease, options, commit.Unconfirmed)
 	}
-	if result := s.commitAtOnce(lease, options, commit.Unread); result != nil {
+	// Only its check finds the files that "ours" puts back, so the stores are asked after that.
+	putsBack := commit.AskAgain && t.Restores && t.OnConflict == ours && t.Base != s.header.Head
+	if result := s.commitAtOnce(lease, options, commit.Unread || putsBack); result != nil {
 		return result
 	}
 	if len(s.header.Committing) >= maxCommitting {

@@ -70,11 +70,14 @@ func (s step) prejudgeUnread() {
 // vouchedFor reports whether a commit that has been checked may be published, and else puts the second question. An answer
 // need not be followed at once by the last entry, so it holds only as long as the leader that brought it.
 func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
-	if !t.AskAgain || l.VouchedIndex > s.header.OtherClockIndex {
+	if !t.AskAgain || l.VouchedIndex > s.header.OtherClockIndex && !l.Overtaken {
 		return true
 	}
 	if !awaitsVouch(l) {
-		l.AskedIndex, l.VouchedIndex = s.index, 0
+		if l.Overtaken && l.VouchedIndex > s.header.OtherClockIndex {
+			l.HoldingIndex = s.index
+		}
+		l.AskedIndex, l.VouchedIndex, l.Overtaken = s.index, 0, false
 	}
 	return false
 }

@@ -35,6 +35,13 @@ type Asker struct {
 	Packs *packs.Packs
 	// patient asks the log again, for as long as its context lasts.
 	patient bool
+	awaits  bool
+}
+
+// Awaiting returns an Asker that waits for stores which are alive and busy, for the last question after a long reading.
+func (a Asker) Awaiting() Asker {
+	a.awaits = true
+	return a
 }
 
 // Few has the stores read all of some references, unless they are too many to wait for. Then it confirms nothing.
@@ -139,10 +146,14 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 			return nil, nil, err
 		}
 		page := answer.References
+		if page.Unresolved {
+			// The log says not_found, unless the source has come to be in the meantime.
+			return page, errs.New(errs.Unavailable, "a version or snapshot that it reads was not there when it was asked for; nothing was applied"), nil
+		}
 		w.dropRead(page)
 		readBytes := w.choose(page)
 		confirm := w.Packs.ConfirmReadable
-		if w.patient || w.read != nil {
+		if w.patient || w.awaits || w.read != nil {
 			confirm = w.Packs.AwaitReadable // No client's request lasts as long as these do.
 		}
 		standings := confirm(ctx, w.ns.Id, page.Packs, readBytes)

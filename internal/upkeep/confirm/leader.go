@@ -48,7 +48,7 @@ type readBack struct {
 // Start returns a Leader that works until it is closed.
 func Start(net *transport.Net, cache *cluster.Cache, client *meta.Client, server *meta.Server) *Leader {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &Leader{asker: Asker{client, packs.NewUnhurried(net, cache), true}, maps: cache, server: server, stop: stop, readBacks: map[commit]readBack{}}
+	l := &Leader{asker: Asker{Meta: client, Packs: packs.NewUnhurried(net, cache), patient: true}, maps: cache, server: server, stop: stop, readBacks: map[commit]readBack{}}
 	l.running.Go(func() { l.run(ctx) })
 	return l
 }

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// What a rollback names, or a copy from ~1, depends on when it applies. So it tells the log when the stores were asked, and is turned away
+// if it may have come to name other files. Its second attempt cannot be overtaken: a commit is spilled, and a write to a transaction has the
+// stores read all that it could name.
+
+// maxSlide bounds the versions that are read for the sources of one write.
+const maxSlide = 2000
+
+// moment is from before a question, as in a Commit.
+type moment struct {
+	head  *uint64
+	stamp []byte
+}
+
+func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
+
+func slides(c *pb.Change) bool { return namespace.Slide(c) > 0 }
+
+// noteMoment comes before the question about some changes.
+func (p *Publish) noteMoment(changes []*pb.Change) error {
+	restores := slices.ContainsFunc(changes, isRestore)
+	if restores && p.to.Transaction == "" || slices.ContainsFunc(changes, slides) {
+		answer, err := p.g.ask(p.ctx, p.ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
+		if err != nil {
+			return err
+		}
+		p.asked.head = new(answer.GetDescription().GetHead())
+	}
+	if !restores || p.to.Transaction == "" {
+		return nil
+	}
+	// One that has ended is left to the log, which may have the request's answer.
+	result, err := p.g.meta.Propose(p.ctx, p.ns, &pb.Command{Op: &pb.Command_Renew{Renew: &pb.Renew{Transaction: p.to.Transaction}}}, new(meta.Doubt))
+	p.asked.stamp = namespace.Stamp(result.GetLease())
+	return p.g.checkSuccessor(p.ctx, p.ns, err)
+}
+
+// sendOvertaken makes the second attempt at a write to a transaction. What has been committed since the first was read or received for that.
+func (p *Publish) sendOvertaken(piece *pb.Commit, r *request, refused *pb.Result) (*pb.Result, error) {
+	asked := &pb.ListReferences{}
+	for _, c := range piece.Changes {
+		change, slide := c.Change, min(namespace.Slide(c), piece.GetAskedHead())
+		read := func(ref string) {
+			from := &varvepb.Copy{From: change.Path, FromRef: ref}
+			if !isRestore(c) {
+				from.From = change.GetCopy().From
+			}
+			asked.Changes = append(asked.Changes, &pb.Change{Change: &varvepb.Change{Recursive: change.Recursive, Op: &varvepb.Change_Copy{Copy: from}}})
+		}
+		if uint64(len(asked.Changes))+slide > maxSlide {
+			return refused, nil
+		}
+		if isRestore(c) || slides(c) {
+			read(cmp.Or(change.GetRestore().GetFromRef(), change.GetCopy().GetFromRef()))
+		}
+		for back := range slide {
+			read(names.VersionRef(piece.GetAskedHead() - back))
+		}
+	}
+	if _, err := p.confirm(r, asked, true); err != nil {
+		return nil, err
+	}
+	piece.AskedHead, piece.AskedStamp, piece.Unconfirmed = nil, nil, p.unconfirmed
+	return p.send(piece, r)
+}

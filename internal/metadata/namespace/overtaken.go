@@ -1,0 +1,70 @@
+package namespace
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// A rollback names only the files that differ, and the stores read only those (rule 3). If another write overtakes it, it comes
+// to put back a file that nobody has read. So the log takes no answer of the stores' that is older than such a write.
+//
+// A copy is safe from that: a file that comes late to its source has just been read or received for its own commit. But a source
+// such as ~1 slides to another old version with every commit.
+
+func refuseOvertaken() *pb.Result {
+	return &pb.Result{Overtaken: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
+}
+
+// Slide returns how far behind the head a change's source may follow it, or 0 if it does not.
+func Slide(c *pb.Change) uint64 {
+	if ref, err := names.ParseRef(sourceRef(c.Change)); err == nil && !ref.Numbered && ref.Snapshot == "" {
+		return ref.Back
+	}
+	return 0
+}
+
+func (s step) hasSlid(commit *pb.Commit) bool {
+	return commit.AskedHead != nil && *commit.AskedHead != s.header.Head && slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool { return Slide(c) > 0 })
+}
+
+// overtakenIn is for a write to a transaction. A spill is asked about later.
+func (s step) overtakenIn(lease *pb.Lease, commit *pb.Commit) bool {
+	written := len(commit.AskedStamp) > 0 && !bytes.Equal(commit.AskedStamp, Stamp(lease))
+	return lease.Transaction.Kind == pb.Transaction_KIND_LONG && commit.Unconfirmed == nil && (written || s.hasSlid(commit))
+}
+
+// restoresUnasked reports whether a plan puts back a file whose path may have changed since a version, which is nil if any will do.
+func (p *plan) restoresUnasked(head *uint64) bool {
+	if head == nil || *head == p.header.Head {
+		return false
+	}
+	for _, path := range p.paths() {
+		if p.edits[path].restored && (*head < p.header.Oldest || p.changedSince(*head, path)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Stamp differs after any write to a client's transaction that is not at work on a job.
+func Stamp(lease *pb.Lease) []byte {
+	t := lease.GetTransaction()
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %x", lease.GetId(), t.GetWritten(), len(t.GetJobs()), t.GetRemovals()))
+	return sum[:]
+}
+
+// noteOvertaken follows the writing of an intent that puts back a file, at a path where the staged commit had none.
+func noteOvertaken(l *pb.StagedCommit) { l.Overtaken = l.AskedIndex != 0 }
+
+// holding reports whether the staged commit has been overtaken, and keeps what it has claimed as it is while it asks again. Else
+// it might never end in a busy folder. A new leader must first have everything read again, which is too long to wait for.
+func (s step) holding() bool {
+	l := s.header.StagedCommit
+	return l.GetHoldingIndex() > s.header.OtherClockIndex && l.Version == 0
+}

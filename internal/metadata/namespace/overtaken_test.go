@@ -1,0 +1,48 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// overtakenRollback returns one that has heard its last answer, after another commit overwrote a file that it had left alone.
+func overtakenRollback(t *testing.T) (s spilled, again *pb.Vouch) {
+	b := newRig(t)
+	b.commit(put("d/a", "first"), put("d/y", "first"), put("d/z", "first"))
+	b.commit(put("d/a", "second"))
+	s = b.spillUnread(&pb.Change{Change: &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: "v1"}}}})
+	s.vouch(s.question(true))
+	last := s.question(false)
+	b.wantVersion(b.commit(put("d/z", "later")), 3)
+	if s.vouch(last); b.machine.header.Head != 3 {
+		t.Fatal("the rollback has put back a file that the stores were not asked about")
+	}
+	return s, s.question(false)
+}
+
+func TestAnOvertakenRollbackAsksAgainAndHoldsUpOnlyItsFolder(t *testing.T) {
+	s, again := overtakenRollback(t)
+	if e := s.rig.commit(put("d/y", "later")).Error; e.GetCode() != errs.Overloaded || !e.InProgress {
+		t.Fatalf("got %v for a write that would overtake it again", e)
+	}
+	s.wantVersion(s.rig.commit(put("elsewhere", "later")), 4)
+	s.vouch(again)
+	s.wantVersion(s.apply(s.commit), 5)
+	s.wantVersion(s.rig.commit(put("d/y", "later")), 6)
+}
+
+func TestAnOvertakenRollbackHoldsUpNobodyWhileANewLeaderHasItReadAgain(t *testing.T) {
+	s, again := overtakenRollback(t)
+	advance, _ := (&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}).MarshalVT()
+	elected, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: s.nowMs, Clock: 7, Command: advance}).MarshalVT()
+	s.applyEntry(elected)
+	s.wantVersion(s.rig.commit(put("d/y", "later")), 4)
+	if s.vouch(again); s.machine.header.Head != 4 {
+		t.Fatal("the rollback has put back a file that the stores were not asked about")
+	}
+	s.vouch(s.question(false))
+	s.wantVersion(s.apply(s.commit), 5)
+}
