@@ -20,7 +20,17 @@ Five more ways were found with that, and fixed:
 - A transaction of `simplecache::` whose upload failed never ended, so later writes were silently never uploaded.
 - The cache served the files of a transaction that had failed.
 
+And three after it:
+
+- A file of `open_files` that was closed inside the block was uploaded again at its end, with no condition, over later writes. It is now left out.
+- `open_files` in the mode `r+` changed the cache's copies and never uploaded them. It now opens each as `open` does.
+- The writer's own file had lost the extension that `same_names` gives it, so `numpy.save(file.name, …)` wrote elsewhere and an empty file was published. Its name now ends as the copy's does.
+
+**What is left** (`fsspec-copy-removed`). A write that fails removes the cache's copy, which may be old. fsspec looks for the copy and then opens it, so another thread that is between the two gets `TypeError` or `FileNotFoundError`.
+`test/python/removed_copy_test.go` shows it as an expected failure. A lock would make downloads wait for each other, and would not reach other processes; a retry must tell these errors from true ones. Neither has been tried.
+
 **Tests.** `python/tests/test_races.py`, from `test_an_append_through_a_cache_undoes_no_other` on, and `test_cached_writers.py`.
 
 **Cost.** Each such append reads the file once more, and copies it locally, as does each file of a transaction. The mode `x` is refused at `close` even where the cache has a copy.
 Of a pickled file and its original, only one can be closed: the other then raises `FileNotFoundError`.
+So does a `close` by a finalizer that the collector runs, since the writer's file is removed first: such a file is lost (`fsspec-dropped-file`).

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import fsspec
+import numpy
 import pytest
 
 import varve
@@ -138,3 +139,36 @@ def test_a_transaction_that_fails_leaves_nothing_in_the_cache_and_ends(client, n
             raise failure
     write(simple, f"{ns}/later", "wb", b"later")
     assert (client.read(f"{ns}/later"), simple.cat(f"{ns}/a")) == (b"later", b"old")
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+@pytest.mark.parametrize("mode", ["wb", "ab", "xb"])
+def test_one_of_several_files_that_is_closed_early_undoes_no_later_write(client, ns, kind, mode):
+    for names in (["a"], ["b", "left open"]):
+        with fsspec.open_files([f"{kind}::varve://{ns}/{name}" for name in names], mode) as files:
+            for file in files:
+                file.write(b"1")
+            files[0].close()
+            client.put(f"{ns}/{names[0]}", client.read(f"{ns}/{names[0]}") + b"2")
+    assert [client.read(f"{ns}/{name}") for name in ("a", "b", "left open")] == [b"12", b"12", b"1"]
+
+
+@pytest.mark.parametrize("name", ["a.npy", "a" * 200 + ".npy"], ids=["short", "long"])
+def test_a_writer_s_file_keeps_the_extension_that_the_cache_would_give_it(client, ns, name):
+    with fsspec.open(f"simplecache::varve://{ns}/{name}", "wb", simplecache={"same_names": True}) as file:
+        numpy.save(file.name, [1, 2])  # To a name with another ending, it would add one.
+    assert client.read(f"{ns}/{name}").startswith(b"\x93NUMPY")
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+def test_a_change_of_several_files_is_published_if_it_ends_well(client, ns, kind):
+    def change(data, divisor):
+        with fsspec.open_files([f"{kind}::varve://{ns}/a"], "r+b") as files:
+            files[0].write(data)
+            return 1 / divisor
+
+    client.put(f"{ns}/a", b"00")
+    change(b"1", 1)
+    with pytest.raises(ZeroDivisionError):
+        change(b"half", 0)
+    assert client.read(f"{ns}/a") == b"10"

@@ -14,7 +14,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from fsspec.implementations.cached import LocalTempFile, WriteCachedTransaction
+from fsspec.implementations.cached import LocalTempFile, WholeFileCacheFileSystem, WriteCachedTransaction
 
 from ._unwinding import check_noticeable, releases_exception, warn_of_failure, warn_unfinished
 from .errors import Invalid
@@ -50,6 +50,7 @@ class _Notes:
 _files: "weakref.WeakValueDictionary[str, Any]" = weakref.WeakValueDictionary()
 _open_plainly, _close_plainly, _commit_plainly = LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.commit
 _reduce_plainly, _complete_plainly = LocalTempFile.__reduce__, WriteCachedTransaction.complete
+_open_many_plainly, _commit_many_plainly = WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many
 
 
 def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> None:
@@ -71,7 +72,9 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
 
 
 def _name_beside(copy: str) -> str:
-    return os.path.join(os.path.dirname(copy), f"varve-{os.urandom(16).hex()}")
+    """It ends as the copy's does, since those who write to a file by its name go by its extension."""
+    folder, name = os.path.split(copy)
+    return os.path.join(folder, f"varve-{os.urandom(16).hex()}-{name[-48:]}")
 
 
 def _sweep(local: str, pid: int) -> None:
@@ -136,6 +139,17 @@ def _commit(file: Any) -> None:
         file.fn = notes.copy
 
 
+def _open_many(cache: Any, files: Any, **options: Any) -> Any:
+    if "r" in files.mode and "+" in files.mode and _is_for_varve(cache):  # It would change its copies, and never upload them.
+        return [cache._open(file.path, files.mode, **options) for file in files]
+    return _open_many_plainly(cache, files, **options)
+
+
+def _commit_many(cache: Any, files: Any) -> None:
+    """One that was closed early has been published. To upload it again would undo what others have written since."""
+    _commit_many_plainly(cache, [file for file in files if not hasattr(file, "_varve") or file.fn != file._varve.copy])
+
+
 def _complete(transaction: Any, commit: bool = True) -> None:
     ours, committed = [file._varve for file in transaction.files if hasattr(file, "_varve")], False
     try:
@@ -152,6 +166,7 @@ def _complete(transaction: Any, commit: bool = True) -> None:
 
 LocalTempFile.__init__, LocalTempFile.close, LocalTempFile._dealloc_warn = _open, _close, _dealloc_warn
 LocalTempFile.commit, LocalTempFile.__reduce__, WriteCachedTransaction.complete = _commit, _reduce, _complete
+WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many = _open_many, _commit_many
 
 
 def digest(file: Any) -> bytes:
