@@ -162,9 +162,10 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug C6. `varve dev` gave up on a founding that had succeeded](bug-c6-slow-founding.md)
 - [Bug C7. The checker took a namespace to have no replicas](bug-c7-checker-trusts-a-creation.md)
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
-- [Bug. Three admitted limits that break a promise](bug-new-admitted-limits.md)
+- [**presigned-by-the-clock (P52, P72)** is [fixed for one wrong clock](bug-new-clock-behind.md), and **one-key-takes-all (P81)** [for holds and transactions](bug-new-shares-of-keys.md).](bug-new-admitted-limits.md)
 - [New bug. An append through one of fsspec's caches undoes other writes](bug-new-append-through-a-cache.md)
 - [Bug. The checker took a whole group for one of two voters](bug-new-checker-took-a-whole-group-for-two.md)
+- [Bug. A gateway whose clock was behind took signatures that had expired](bug-new-clock-behind.md)
 - [Bug. Collection crept on a slow log](bug-new-collection-creeps-on-a-slow-log.md)
 - [Bug. A large copy fails a condition that always held](bug-new-condition-on-a-copy-without-a-source.md)
 - [Bug. A copy of a console's cookie outlived signing out](bug-new-cookie-outlives-signing-out.md)
@@ -213,6 +214,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. Large commits fail while their stores are busy, and an upload expires while it is read back](bug-new-read-backs-on-busy-disks.md)
 - [Bug. The README's Python job failed when it was run again](bug-new-readme-job-run-again.md)
 - [Bug. The root forced a removal that the operator had not](bug-new-removal-forced-unasked.md)
+- [Bug. `ns rm` deleted the successor of the namespace that it meant](bug-new-removal-of-a-successor.md)
 - [Bug. `node rm` was refused for ever, by marks that the root could not take back](bug-new-removal-refused-by-old-marks.md)
 - [Not a bug. Repair's replacements keep no fallback](bug-new-replacements-without-a-fallback.md)
 - [Bug. A gateway that is cut off takes a revoked key](bug-new-revoked-while-cut-off.md)
@@ -225,6 +227,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. ListObjectVersions gives what a branch has deleted as the latest](bug-new-s3-versions-of-a-branch.md)
 - [Simulation seed 120: a group that never elects again](bug-new-seed-120.md)
 - [Bug. A seed did not replay on a machine with fewer cores](bug-new-seed-replays-only-on-as-many-cores.md)
+- [Bug. One key could take all of a namespace's holds](bug-new-shares-of-keys.md)
 - [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)
 - [Bug new. A large commit on a starved machine was answered `unknown`, and its repeats made it slower](bug-new-slow-pieces.md)
 - [Syncs of over 8 s defeated every election](bug-new-slow-votes.md)
