@@ -21,7 +21,7 @@ A copy from `~1` had the same fault, since every commit makes that another old v
 
 | What | How the log knows | What follows |
 | --- | --- | --- |
-| A small commit | It brings the head from before its question. | It is spilled. |
+| A small commit | It brings the head from before its question. | It is spilled, or if a source slides, the stores read all that it could name. |
 | A commit that waits | It comes to put back a file after its question was put. | It asks again, and its folders' writers wait for the answer, or for a new leader. |
 | A merge with `ours` of a rollback | | It always waits, if the head has moved. |
 | A write to a branch or transaction | It brings the head, or a stamp of the transaction's writes. | The stores read all that it could name. |
@@ -31,3 +31,19 @@ A copy from `~1` had the same fault, since every commit makes that another old v
 
 **Cost.** New fields: `asked_head` and `asked_stamp` in a `Commit`, `overtaken` and `holding_index` in a `StagedCommit`, and two in answers. Entries of format 2.10 lack them, and apply as they did.
 A rollback, or a copy from `~N`, takes one more round, and such a copy joins no batch. What an overtaken one costs is in [limits](../docs/limits.md#between-the-question-and-the-commit).
+
+## Under attack
+
+**Verdict:** no rotten file was published, and a rollback applies once under its ID or key, and not after a Settle. Two faults of the second attempt were found and fixed. Their tests are in the gateway's `overtaken_again_test.go`, and failed first.
+
+- A small commit from `~1` that was spilled counted back from where it was staged, so beside a steady writer version 10 did not get the file of version 8. It now stays small, and the stores read all that it could name.
+  That costs an overtaken rollback from `~N` a reading of its whole folder, and a refusal if any file of that is damaged.
+- A write to a branch never ended if that reading outlasted an attempt while the head moved, since each attempt began its own. They now share the first's.
+
+The seeded model does not draw the new fields.
+
+## Still open
+
+- `large-counts-back-early`. A spill makes its source a number when it is staged, as it did in format 2.10. To count from its own version it would have to begin again after every other commit, or stop all writers for as long as it takes.
+  Neither was tried. `TestALargeCommitCountsBackFromItsOwnVersion` shows it.
+- `overtaken-far-source`. An overtaken write to a transaction is refused if its sources span over 2,000 versions in all. The end of `TestAWriteToABranchFromASlidingSourceEndsWhileTheHeadMoves` shows it.

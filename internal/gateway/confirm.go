@@ -107,10 +107,15 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 
 // confirm has the stores read some references. If they are many it waits for that only with `now`, and else leaves them to a commit's wait in the log.
 func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unread bool, err error) {
+	return p.confirmAs(r, asked, asked, now)
+}
+
+// confirmAs lets any reading that was begun under the same name serve.
+func (p *Publish) confirmAs(r *request, name, asked *pb.ListReferences, now bool) (unread bool, err error) {
 	switch p.unconfirmed, unread, err = p.g.asker.Few(p.ctx, p.ns, asked); {
 	case err != nil:
 	case unread && now:
-		unread, err = false, p.awaitReading(r, asked)
+		unread, err = false, p.awaitReading(r, name, asked)
 	case !unread:
 		p.grounds.add(asked)
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 // What a rollback names, or a copy from ~1, depends on when it applies. So it tells the log when the stores were asked, and is turned away
-// if it may have come to name other files. Its second attempt cannot be overtaken: a commit is spilled, and a write to a transaction has the
-// stores read all that it could name.
+// if it may have come to name other files. Its second attempt cannot be overtaken: a commit is spilled, and a write to a transaction, or from
+// such a source, has the stores read all that it could name.
 
 // maxSlide bounds the versions that are read for the sources of one write.
 const maxSlide = 2000
@@ -47,9 +47,11 @@ func (p *Publish) noteMoment(changes []*pb.Change) error {
 	return p.g.checkSuccessor(p.ctx, p.ns, err)
 }
 
-// sendOvertaken makes the second attempt at a write to a transaction. What has been committed since the first was read or received for that.
+// sendOvertaken makes the second attempt at a write to a transaction, or from a source that slides. What has been committed since the first was
+// read or received for that. So an earlier attempt's reading serves too, and is named by the sources alone:
+// else each attempt would begin anew, at its own head.
 func (p *Publish) sendOvertaken(piece *pb.Commit, r *request, refused *pb.Result) (*pb.Result, error) {
-	asked := &pb.ListReferences{}
+	sources, asked := &pb.ListReferences{}, &pb.ListReferences{}
 	for _, c := range piece.Changes {
 		change, slide := c.Change, min(namespace.Slide(c), piece.GetAskedHead())
 		read := func(ref string) {
@@ -64,12 +66,13 @@ func (p *Publish) sendOvertaken(piece *pb.Commit, r *request, refused *pb.Result
 		}
 		if isRestore(c) || slides(c) {
 			read(cmp.Or(change.GetRestore().GetFromRef(), change.GetCopy().GetFromRef()))
+			sources.Changes = append(sources.Changes, asked.Changes[len(asked.Changes)-1])
 		}
 		for back := range slide {
 			read(names.VersionRef(piece.GetAskedHead() - back))
 		}
 	}
-	if _, err := p.confirm(r, asked, true); err != nil {
+	if _, err := p.confirmAs(r, sources, asked, true); err != nil {
 		return nil, err
 	}
 	piece.AskedHead, piece.AskedStamp, piece.Unconfirmed = nil, nil, p.unconfirmed

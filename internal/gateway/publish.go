@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
@@ -254,7 +255,8 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 	if !spills {
 		piece.Options = options
 		result, err := p.send(piece, r)
-		if result.GetOvertaken() && p.to.Transaction != "" {
+		// A spill would count back from where it is staged, and not from the version that it gets.
+		if result.GetOvertaken() && (p.to.Transaction != "" || slices.ContainsFunc(piece.Changes, slides)) {
 			result, err = p.sendOvertaken(piece, r, result)
 		}
 		if err != nil || !result.TooLarge && (!result.Overtaken || p.to.Transaction != "") {

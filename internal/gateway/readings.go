@@ -45,8 +45,8 @@ type reading struct {
 }
 
 // joinReading begins one if there is none.
-func (g *Gateway) joinReading(ns *clusterpb.Namespace, asked *pb.ListReferences, at moment) (*reading, error) {
-	encoded, err := asked.MarshalVT()
+func (g *Gateway) joinReading(ns *clusterpb.Namespace, name, asked *pb.ListReferences, at moment) (*reading, error) {
+	encoded, err := name.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +80,8 @@ func (all *readings) end(r *reading) {
 }
 
 // awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
-func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
-	reading, err := p.g.joinReading(p.ns, asked, p.asked)
+func (p *Publish) awaitReading(r *request, name, asked *pb.ListReferences) error {
+	reading, err := p.g.joinReading(p.ns, name, asked, p.asked)
 	if err != nil {
 		return err
 	}

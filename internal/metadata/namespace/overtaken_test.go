@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -45,4 +46,19 @@ func TestAnOvertakenRollbackHoldsUpNobodyWhileANewLeaderHasItReadAgain(t *testin
 	}
 	s.vouch(s.question(false))
 	s.wantVersion(s.apply(s.commit), 5)
+}
+
+// When it is published, ~1 is version 2, which has no such file.
+func TestALargeCommitCountsBackFromItsOwnVersion(t *testing.T) {
+	b := newRig(t)
+	b.commit(put("a", "first"))
+	b.commit(cp("a", "moved", true))
+	change := cp("a", "copy", false)
+	change.Change.GetCopy().FromRef = "~1"
+	s := b.spillUnread(change)
+	b.wantVersion(b.commit(put("other", "later")), 3)
+	s.vouch(s.question(true))
+	s.vouch(s.question(false))
+	knownbug.Expect(t, "large-counts-back-early", s.apply(s.commit).Outcome.GetVersion() == 4,
+		"a large commit from ~1 counts back from the version at which it was staged, though others have come since")
 }
