@@ -64,6 +64,9 @@ type DB struct {
 
 	reads, writes atomic.Uint64
 
+	// sharesLookups has a batch keep one iterator for its lookups. It is a field so that tests can try both ways in any build.
+	sharesLookups bool
+
 	readPatience time.Duration
 	unreadable   sync.Map // path → the time.Time since which scrubs have failed to read it
 }
@@ -99,7 +102,7 @@ func Open(o Options) (*DB, error) {
 	}
 	fenced := &fence{FS: o.FS}
 	o.FS = fenced
-	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, readPatience: o.ReadPatience}
+	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, readPatience: o.ReadPatience, sharesLookups: tablesOpenSlowly}
 	db.scratch.New = func() any { return &scratch{} }
 	db.writer = newWriter(db, min(cmp.Or(o.GenerationBytes, generationBytes), generationBytes), o.Parts)
 	db.options = pebbleOptions(db.disk)

@@ -182,7 +182,7 @@ func (r *Reader) older(key []byte, hash uint64) (value []byte, found bool) {
 			return value, len(value) > 0
 		}
 	}
-	if r.own != nil && !tablesOpenSlowly {
+	if r.own != nil && !r.db.sharesLookups {
 		return r.latest(key)
 	}
 	if r.stored == nil {
