@@ -12,3 +12,6 @@
 
 **Still open (just-under-the-cap).** An upload of known size that fits the limit, but not beside the shared leases, is told `overloaded`, and each try keeps one of those open. The same goes for a stream while they hold over half.
 To say `full` would also fail uploads that fit once other gateways stop. `TestAnUploadJustUnderTheCapSucceedsOrIsNotToldToTryAgain` is expected to fail.
+
+**Attacked: one case was missed, and is fixed.** A stream of over 1,000 files spills pieces as it goes. Their bytes were left out of what it needs, so it was still told `overloaded` at every try.
+They now count (`TestAStreamOfManyFilesThatOutgrowsTheCapIsNotToldToTryAgain`).

@@ -27,3 +27,7 @@ Beside 48 busy loops on 8 cores they failed or stalled as above, the copy with f
 
 **Cost.** `Entry.halvings` is new, and an entry without it applies as it did. The third fix hangs on `ask_again`, which format 2.10 lacks. A slow namespace takes more rounds of its log for the same work.
 The first slow piece is still a whole one, and an entry that carries a client's own changes is not made smaller.
+
+**Attacked: it held.** 91,583 entries that format 2.10's seeded test made give the same results and rows. 1,500 seeds of that test pass with halvings drawn at random, as do 1,500 random runs of repeats among aborts, refusals,
+restarts and other content under the same key (`TestRepeatsApplyOnceAndAllGetAnswersWhateverBefallsThem` keeps 40). Two gaps in the tests are closed by `TestALongBatchReadsRightWhileItsRowsAreWrittenBack`:
+no batch of the model used its iterator twice, and the race detector never saw a batch's usual lookup. Planning stale paths again still takes at least a whole piece, whatever the entry asks.

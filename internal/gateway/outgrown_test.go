@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -30,6 +31,19 @@ func TestAnUploadOfUnknownSizeThatOutgrowsTheCapIsNotToldToTryAgain(t *testing.T
 	empty, err := r.transaction(0)
 	must(t, err)
 	r.wantCode("as the first write of a transaction", r.streamUnsized(empty, 33*mib), errs.Full)
+}
+
+// The pieces that it has spilled are no longer its lease's, but it would need their room again at every try.
+func TestAStreamOfManyFilesThatOutgrowsTheCapIsNotToldToTryAgain(t *testing.T) {
+	t.Parallel()
+	r := newSmallCapRig(t)
+	p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, UnknownSize)
+	must(t, err)
+	defer p.Close()
+	for i := 0; i < 2000 && err == nil; i++ {
+		err = p.Add(putOf(strconv.Itoa(i)), Whole{bytes.NewReader(random(20 << 10))})
+	}
+	r.wantCode("39 MiB in small files", err, errs.Full)
 }
 
 func TestAnUploadOfUnknownSizeWaitsForRoomThatOthersHold(t *testing.T) {

@@ -88,7 +88,8 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	}
 	room := less(limit, now.bytes)
 	if extra = less(extra, now.unused[lease.ForTransaction]); extra > room {
-		if need := less(r.GetNeedBytes(), lease.PublishedBytes); lease.Own && !lease.Upkeep && stagedBytes(lease) > 0 && now.outgrown(need, limit) {
+		// All that an own lease has published is in its upload's spill, and so is staged still.
+		if need := r.GetNeedBytes(); lease.Own && !lease.Upkeep && lease.BudgetBytes > 0 && now.outgrown(need, limit) {
 			return 0, 0, errs.New(errs.Full, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
 				"of those for small writes; its owner can raise that", need, limit, now.sharedBytes)
 		}
