@@ -9,7 +9,10 @@ A gateway that has peers and has heard none since its start waits for up to 3 s 
 
 **Test.** `TestAGatewayWhoseClockIsBehindTakesNoSignatureThatHasExpired` in `test/scenarios`: both versions of URL, and signed headers, before and after a restart.
 
-**Cost.** A new field, `Ping.unix_ms`, of 8 bytes in each answer. A gateway that starts cut off from all its peers serves no presigned URL. Of two nodes, the later clock decides for both.
+**Cost.** A new field, `Ping.unix_ms`, of 8 bytes in each answer. A gateway that starts cut off from all its peers serves no presigned URL. Of two nodes, one whose clock is over 15 minutes ahead has both answer signed headers with 503.
 
 **Open.** If most of those clocks are behind, nothing in the cluster knows the time. That is the README's `presigned-by-the-clock`, which the same test shows. Revoking the key ends its URLs whatever the clocks say.
 Signed headers do not wait for a peer, so that snapshots still read at a gateway that is alone. A gateway whose clock is ahead still refuses URLs early.
+
+**Attacked.** One peer that was ahead had a good URL called expired, with 403, if it was the only one heard: in a cluster of two, or just after a start. Now that takes most of the clocks, and an even split gives 503
+(`TestOnePeerWhoseClockIsAheadExpiresNoURL`, with one, two and three nodes). A paused peer's late answer can only make its clock seem behind, by reading.

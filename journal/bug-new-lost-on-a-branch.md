@@ -12,3 +12,5 @@ A transaction's files stay out, since a mere reader may ask. Its commit is refus
 **Attacked.** `sync` to a branch called a lost file of its base unchanged, if the head no longer had it. It now knows a lost file by its path and the version that wrote it (`TestALostFileOfABranchsBaseHealsThroughSync`).
 
 **Cost.** One more page, and a pass over all intents, while some pack is short of a shard. A new field, `LostFile.branch`. No entry applies differently.
+
+Knowing a lost file by its version held, by reading: the listing and `lost` give the same number, which is 0 for a branch's own file.

@@ -18,3 +18,5 @@ A leader sets `Entry.recheck_raises` until the header has `raises_rechecked`. En
 The pass costs what a raise does: it also strengthens blocks whose commit had asked for less than the settings, and waits where zones are too few.
 
 **Attacked.** Both fixes held, by reading. But `status` could miss the raise altogether, if it [asked a replica that was cut off](bug-new-status-from-a-cut-off-replica.md).
+
+The pass after the upgrade held too, by reading: one that began before the first new entry cannot end it, and a new namespace has none.

@@ -11,3 +11,5 @@
 **Cost.** To presign a listing, or a version under a file name, boto3 needs `signature_version="s3v4"`.
 A file name can still bring another `response-…` parameter, such as a type. It opens the same bytes, in the same sandbox, which no parameter can lift.
 To refuse that would be to refuse every URL with both a name and a type, as boto3 makes them by default. It is the README's `header-in-a-file-name`, which `swallowed` shows.
+
+**Attacked.** The rule on `&response-` held, by reading: a parameter cannot be folded into another's name, a second value or the path. It also refuses a file name that truly has those letters.

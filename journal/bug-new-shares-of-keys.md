@@ -13,3 +13,5 @@ With over 7,168 open, each `Begin` goes through them in memory.
 
 **Open.** A key that may write can take all but a thirty-second of the staging room, so that others can make only small writes. The cap is also the size of the largest transaction. A share of it would refuse a lone job that fits today,
 and room that is staged cannot be taken back without ending its transaction. No code was tried. That is the README's `one-key-takes-all`, which `TestOneKeysStagingLeavesRoomForSmallWrites` shows.
+
+**Attacked.** It held, by reading: the count does not depend on order, and an entry without a holder meets the old bounds exactly. A branch is refused at its key's share but does not count in it; branches have a bound of their own.

@@ -14,3 +14,5 @@ The old count still stood once the new leader had died and been marked down, sin
 **Test.** `TestStatusDoesNotGoByAReplicaThatIsCutOffFromItsGroup` in `internal/node`.
 
 **Cost.** A new field, `Report.leading`, of about 25 bytes for each group, and a second question for each namespace whose leader was not asked first. No group is woken.
+
+Asking past a leader that is down held, by reading: if the second round runs out of time, the first count stands.

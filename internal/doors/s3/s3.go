@@ -30,8 +30,8 @@ import (
 
 // Clocks tell the time of day by other nodes too, so that a gateway whose own clock is behind takes no signature that has expired.
 type Clocks interface {
-	TimeOfDay() (now time.Time, alone bool)
-	AwaitTimeOfDay(ctx context.Context) (time.Time, error)
+	TimeOfDay() (most, half time.Time, alone bool)
+	AwaitTimeOfDay(ctx context.Context) (most, half time.Time, err error)
 }
 
 type door struct {

@@ -113,7 +113,7 @@ func checkTime(signed time.Time) error {
 
 // checkAge is checkTime for a gateway whose clock is behind. It does not wait for other nodes, since snapshots are read without them.
 func (r *request) checkAge(signed time.Time) error {
-	if now, _ := r.clocks.TimeOfDay(); now.Sub(signed) > signatureLife {
+	if _, now, _ := r.clocks.TimeOfDay(); now.Sub(signed) > signatureLife {
 		return errs.New(errs.Unavailable, "RequestTimeTooSkewed: the request was signed at %s, and the nodes' clocks say %s; one of them is wrong. Nothing was applied",
 			signed.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
@@ -122,11 +122,17 @@ func (r *request) checkAge(signed time.Time) error {
 
 // checkExpiry follows a check by this gateway's own clock, and one of the signature, so that no stranger is waited for.
 func (r *request) checkExpiry(unixSeconds int64) error {
-	now, err := r.clocks.AwaitTimeOfDay(r.ctx)
-	if err == nil && unixSeconds < now.Unix() {
+	most, half, err := r.clocks.AwaitTimeOfDay(r.ctx)
+	switch {
+	case err != nil:
+		return err
+	case unixSeconds < most.Unix():
 		return s3err.GetAPIError(s3err.ErrExpiredPresignRequest)
+	case unixSeconds < half.Unix():
+		// The one peer that has been heard so far may be ahead, and a client does not try again after "expired".
+		return errs.New(errs.Unavailable, "the nodes' clocks are evenly split on whether the URL has expired; nothing was applied")
 	}
-	return err
+	return nil
 }
 
 func (r *request) checkPresignature() (accessKey string, err error) {
