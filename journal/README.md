@@ -162,7 +162,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug C6. `varve dev` gave up on a founding that had succeeded](bug-c6-slow-founding.md)
 - [Bug C7. The checker took a namespace to have no replicas](bug-c7-checker-trusts-a-creation.md)
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
-- [**presigned-by-the-clock (P52, P72)** is [fixed for one wrong clock](bug-new-clock-behind.md), and **one-key-takes-all (P81)** [for holds and transactions](bug-new-shares-of-keys.md).](bug-new-admitted-limits.md)
+- [Bug. Three admitted limits that break a promise](bug-new-admitted-limits.md)
 - [New bug. An append through one of fsspec's caches undoes other writes](bug-new-append-through-a-cache.md)
 - [Bug. The checker took a whole group for one of two voters](bug-new-checker-took-a-whole-group-for-two.md)
 - [Bug. A gateway whose clock was behind took signatures that had expired](bug-new-clock-behind.md)
