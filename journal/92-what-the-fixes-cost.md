@@ -20,3 +20,18 @@ All six runs held. A commit takes 23% more CPU. A copy now asks the stores (bugs
 Not measured: the highest load that holds, large blocks, S3, and clusters of one or two nodes, which now sync twice for a commit.
 
 The formats rose from 1.9 to 2.10. A build refuses folders and peers of another format.
+
+## From 2.10 to 3.10
+
+The same command and machine, ac70e00 against a11d8e7:
+
+| median (range) | before | after |
+| --- | --- | --- |
+| servers' CPU for a commit, µs | 1,878 (1,856 to 1,920) | 1,861 (1,855 to 1,900) |
+| small publish, p50, ms | 12.3 (12.2 to 12.3) | 12.3 (12.2 to 12.4) |
+| small publish, p99, ms | 28.8 (28.5 to 29.1) | 29.0 (27.2 to 29.8) |
+| copy, p50, ms | 17.8 (17.6 to 18.1) | 17.9 (17.8 to 18.1) |
+
+All six runs held, and no difference is beyond the ranges. These fixes are paid for by large and rare work, which that load does not have, and their entries give the figures:
+a large copy or upload has its shards [read back](bug-05-copies-of-lost-bytes.md), `ok-to-stop` [reads what the node holds](bug-new-ok-to-stop-goes-by-rows.md) from the other stores,
+and a snapshot's removal [waits for every replica](bug-21-removed-snapshot.md).
