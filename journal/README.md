@@ -173,6 +173,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
 - [Bug. A later version could have an earlier time, and a date then named the wrong one](bug-new-crossed-times.md)
 - [Bug. Without the root, `varve node ls` called dead nodes up](bug-new-dead-node-listed-as-up.md)
+- [Bug. A replica could forget that its rows were in doubt](bug-new-dispute-forgotten.md)
 - [Bug. Rows that are known to be in doubt are read](bug-new-disputed-rows-are-read.md)
 - [Bug. Refused S3 documents doubled a gateway's memory](bug-new-documents-garbage.md)
 - [Bug. One emptied disk beside one unseen rollback loses commits](bug-new-emptied-beside-rolled-back.md)
@@ -182,6 +183,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A voter gave up its replicas beside one that had just died](bug-new-given-up-beside-a-dead-voter.md)
 - [Bug. A large move on a branch stays half done](bug-new-half-a-move-on-a-branch.md)
 - [Bug. A merge was held up for a path that it left alone](bug-new-held-up-for-a-path-that-yields.md)
+- [Bug. The test of idle groups counted an election that was due](bug-new-idle-test-beside-others.md)
 - [Bug. The root waited for ever for a node that came back as it was before it joined](bug-new-image-from-before-the-join.md)
 - [Bug. `node rm` gave up a last copy that lay in a fallback](bug-new-last-copy-in-a-fallback.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)

@@ -149,7 +149,7 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 				r.confirm()
 			}
 			h.integrity.agreements.Add(1)
-			r.setDisputed(false)
+			r.setDisputed(mine.index, false)
 			r.digests.compared.Store(mine.index)
 			r.awaitSlower(ctx, mine, p)
 			return
@@ -159,7 +159,7 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 			unlock()
 			return
 		case differs:
-			r.setDisputed(true)
+			r.setDisputed(mine.index, true)
 		}
 		// A learner need not wait for a voter that may never catch up. Its rows will count as a copy.
 		if p.pending == 0 || agreed {
@@ -192,22 +192,26 @@ func (p *poll) String() string {
 }
 
 // setDisputed is durable, so that a restart does not make a source of a replica that was in doubt.
-func (r *replica) setDisputed(disputed bool) {
-	h := r.host
+// Comparisons can overlap, and an earlier checkpoint says nothing of the rows at a later one.
+func (r *replica) setDisputed(checkpoint uint64, disputed bool) {
+	h, d := r.host, &r.digests
 	r.applying.Lock()
-	if r.stopped() != nil || r.digests.disputed.Swap(disputed) == disputed {
+	if d.judged = max(d.judged, checkpoint); r.stopped() != nil || checkpoint < d.judged || d.disputed.Load() == disputed {
 		r.applying.Unlock()
 		return
 	}
 	batch := h.db.Batch(r.group)
 	if disputed {
-		h.inbox.post(func() { r.do(r.cancelSnapshots) })
 		batch.Put([]byte(disputedKey), &consensuspb.Disputed{})
 	} else {
 		batch.Delete([]byte(disputedKey))
 	}
 	err := batch.Commit()
 	batch.Close()
+	// Only now, so that a stop which follows flushes the row.
+	if d.disputed.Store(disputed); disputed {
+		h.inbox.post(func() { r.do(r.cancelSnapshots) })
+	}
 	r.applying.Unlock()
 	if err == nil {
 		_ = h.db.Flush(h.ctx) // If it fails, so has the host.

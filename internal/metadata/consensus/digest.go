@@ -40,6 +40,8 @@ const (
 type digests struct {
 	// disputed says that a voter's digest has differed, and that no majority has since agreed with this replica's.
 	disputed atomic.Bool
+	// judged is the latest checkpoint that has said so or not. The replica's lock for applying guards it.
+	judged uint64
 	// compared is the last checkpoint at which a majority agreed, or every voter that answers had had its say.
 	compared atomic.Uint64
 	// origin is the replica that these rows are a copy of, until they are confirmed, or 0.

@@ -153,6 +153,19 @@ func TestWithNoMajorityNothingStopsAndNothingIsCopied(t *testing.T) {
 	c.verify(1, 1, 3, 4)
 }
 
+func TestALateAgreementOnAnEarlierCheckpointEndsNoDispute(t *testing.T) {
+	c := newCluster(t, 1, Config{})
+	c.found(1, 1)
+	r := c.host(1).replica(1)
+	r.setDisputed(9, true)
+	if r.setDisputed(5, false); !c.status(1, 1).Disputed {
+		t.Fatal("an agreement at entry 5 has ended a dispute at entry 9")
+	}
+	if r.setDisputed(9, false); c.status(1, 1).Disputed {
+		t.Fatal("an agreement at entry 9 has not ended it")
+	}
+}
+
 func TestLearnerIsNotFilledFromRowsThatWentWrongSinceTheLastCheckpoint(t *testing.T) {
 	c := newCluster(t, 4, Config{CompareEvery: 1000 * time.Hour})
 	c.found(1, 1, 2, 3)

@@ -267,8 +267,9 @@ func TestCandidateAsksForVotesOnlyOnceItsTermIsDurable(t *testing.T) {
 	c.leader(1)
 }
 
+// Beside the other tests a node's loop can be held up for longer than an election's time-out, and then an election is due.
 func TestIdleGroupsSendNothingAndWakeWithoutAnElection(t *testing.T) {
-	c := newCluster(t, 3, Config{Tick: 100 * time.Millisecond})
+	c := newLoneCluster(t, 3, Config{Tick: 100 * time.Millisecond})
 	groups := c.foundMany(30)
 	c.awaitIdle(groups, 1, 2, 3)
 	sent, elections := c.sum((*Host).MessagesSent), c.sum((*Host).Elections)+c.sum((*Host).HandOvers)
