@@ -54,7 +54,7 @@ func (h *Host) answerAfterFailure(from transport.Peer, batch *consensuspb.Batch)
 	if h.starts.note(from, batch.Start); h.starts.handedOn.Load() {
 		return
 	}
-	if h.mayReadAgain() {
+	if h.overtakeAfterFailure(batch.LaterStart); h.mayReadAgain() {
 		return
 	}
 	answers := h.newBatch(nil)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,7 +31,9 @@ const (
 )
 
 type starts struct {
-	own atomic.Uint64 // only the loop changes it
+	own atomic.Uint64 // only the loop changes it, until that has ended
+	// unsure says that the disk did not read as the host started, so that its peers may know of a later start.
+	unsure bool
 
 	mu      sync.Mutex
 	latest  map[transport.Peer]uint64
@@ -172,6 +175,19 @@ func (l *loop) overtake(later uint64) {
 	h.starts.change()
 	for _, r := range h.allReplicas() {
 		r.do(r.recoverIfOvertaken)
+	}
+}
+
+// overtakeAfterFailure is for a host whose disk failed before it could learn what it had forgotten. Its peers would never hear
+// that it has stopped. No replica runs under the number, and it is not saved: they tell the next start too.
+func (h *Host) overtakeAfterFailure(later uint64) {
+	failure := h.integrity.failure.Load()
+	// One that has only hung may resume without recovery.
+	if !h.starts.unsure || failure == nil || errors.Is(*failure, errHung) || later > math.MaxInt64 {
+		return
+	}
+	if own := h.starts.own.Load(); later > own {
+		h.starts.own.CompareAndSwap(own, startAfter(later))
 	}
 }
 

@@ -44,6 +44,7 @@ func (h *Host) loadStarts() {
 			_ = c.FS.Remove(path) // A bad sector could not be overwritten in part. If this fails, so may a save.
 		}
 		if ignoreMissing(err) != nil {
+			s.unsure = true
 			c.Log.Warn("a record of the nodes' starts cannot be read", "path", path, "error", err)
 		} else if err == nil {
 			h.learnStarts(saved.Peers)

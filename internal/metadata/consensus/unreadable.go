@@ -34,6 +34,7 @@ func openUnreadable(config Config, cause error) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(cause, err, h.closeDisk())
 	}
+	h.starts.unsure = true
 	h.loadStarts()
 	h.saveStarts() // No loop will, and after a crash its peers would take the next start for an earlier one.
 	h.loop.end()

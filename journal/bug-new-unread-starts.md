@@ -1,0 +1,13 @@
+# Bug. A node that could not read its record of starts was never heard to have failed
+
+**How it showed.** A node started with read errors in both its log and its record of starts. Even after it had given its log up, a voter that restarted waited for it for ever.
+So it did for a node whose log read, but whose record could be neither read nor written.
+
+**Cause.** Without the record a host takes a low number for its start. Its peers drop what it sends, and tell it the number that they know. Only the loop took that in, and a host whose disk has failed has no loop.
+
+**Fix.** A failed host takes a later number too, if its disk did not read as it started. It runs no replica under that number, and only says that it has stopped. A host that has hung does not, since it may resume without recovery.
+Nor does one that started soundly: a later start than its own is then a copy's, which it should not displace.
+
+**Tests.** `TestAHostThatCanReadNeitherItsLogNorItsStartsIsHeard` and `TestAHostThatCanNeitherReadNorSaveItsStartsIsHeard`.
+
+**Cost.** None. The two minutes in which a read error may pass are as before.
