@@ -35,7 +35,7 @@ type Fleet struct {
 	meta      *meta.Client
 	silences  *silences
 	soundings soundings
-	turns     sync.Map // a store's node → *semaphore.Weighted
+	turns     sync.Map // readers → *semaphore.Weighted
 }
 
 // New returns a Fleet, which needs no closing. downAfter is how long a node may be silent before it is marked down.

@@ -25,7 +25,8 @@ import (
 const (
 	// A store is asked to read about readingBytes at a time, and has readingPatience for that.
 	readingBytes, readingPatience = 64 << 20, 15 * time.Second
-	// All of a gateway's readings together hold this many of a store's readers.
+	// All of a gateway's soundings together hold this many of a store's readers. Its removals hold as many again: they have
+	// only a minute, and would spend it in line behind a sounding that has a day's reading to do.
 	readingsPerStore = 2
 	// A replica that has just started gets applyPatience to apply its log.
 	applyPatience, applyPoll = 5 * time.Second, 100 * time.Millisecond
@@ -229,8 +230,14 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 	return present
 }
 
-func (f *Fleet) turnsAt(node uint32) *semaphore.Weighted {
-	turns, _ := f.turns.LoadOrStore(node, semaphore.NewWeighted(readingsPerStore))
+// readers are those of a store that one kind of question may hold.
+type readers struct {
+	node    uint32
+	passing bool
+}
+
+func (r removal) turnsAt(node uint32) *semaphore.Weighted {
+	turns, _ := r.turns.LoadOrStore(readers{node, r.passing}, semaphore.NewWeighted(readingsPerStore))
 	return turns.(*semaphore.Weighted)
 }
 
