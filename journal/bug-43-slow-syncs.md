@@ -20,8 +20,18 @@ now also ends after 5 s, once it has got past its first entry. So a slow disk gi
 So do a file's places, and the pages of packs that repair, an inventory check and `node rm` read. A replica that is asked only once, and for 4 s, ends its page after 2.
 `TestOverduePagesOfPlacesAndPacksEndEarlyAndLeaveNothingOut`.
 
-**Still open.** A query that has no such pages (a census, a survey for re-coding or compaction, a verdict on shards), or a single step of a page, still fails whenever it needs over 10 s, with an error that says so.
-Every call is to end in bounded time, so its answer would have to outlive the call, and would be stale for any caller that began later. That was not built.
-`TestAQueryThatNeedsLongerThanASearchLastsIsAnsweredAtLast` is expected to fail.
-And while syncs take over 3 s, a commit may outlast its search and end in `unknown`. That is true, and `Settle` or the same ID ends the doubt once an entry gets through in time.
+**Queries that have no pages.** A census, repair's count of needs, a survey or a verdict on shards failed for ever if it needed longer than its caller's fixed wait: 10 s, 4 s for repair, and only 2 s for a verdict.
+An answer cannot be kept for the next caller, for whom it would be stale. So the wait now follows the work (`meta/patience.go`). If a live replica still has a query when it is given up,
+the next of that kind to that namespace may take twice as long. For a client or an operator that goes up to 40 s, and is forgotten after 10 minutes; for upkeep and repair, 30 minutes and a day.
+An outage lengthens nothing, since no replica is then at work. A replica that is slow with its verdicts is asked last. And a round of re-coding or compaction, whose minute its surveys could use up, has twice as long as the last one took.
+Tests: `TestAQueryThatNeedsLongerThanASearchLastsIsAnsweredAtLast`, `meta/patience_test.go` and `collect/slow_test.go`. They delay answers, and no real slow disk was used.
+
+**Syncs over 3 s.** The leader gave a command up after 6.5 s, while its sender would have waited 10, and the copy that was sent then took as long again. The leader now keeps it for 10.5 s,
+so commits are answered while syncs take under 5 s. `TestACommandIsAnsweredIfTwoSyncsFitIntoItsSearch`. After syncs of 13 s the group goes on by itself, and `Settle` says what was applied: `TestADoubtThatSlowSyncsHaveLeftEndsOnceTheyAreQuick`.
+
+**Cost of those two.** The tries that fail are wasted work. Once a kind of query has been slow, a replica that stalls on it is waited for longer. A node's repair looks at one namespace at a time, so a slow count holds up the others'.
+A leader that cannot commit holds its proposals 4 s longer. No format or protocol changed.
+
+**Still open.** A client's or an operator's query that needs over 40 s fails, with an error that says so, since a gateway is to answer within 75 s. `TestAClientsQueryThatNeedsMostOfAMinuteIsAnsweredAtLast` is expected to fail.
+And while syncs take over 5 s, a commit may outlast its search and end in `unknown`. That is true, and `Settle` or the same ID ends the doubt once an entry gets through in time.
 A longer wait only moves that bound, and `TestACommandThatIsTooSlowEndsAndDoesNotBlameTheLeader` holds a call to 12 s.

@@ -11,11 +11,15 @@ when its group has no majority without such a voter. One follower that is short 
 And each entry says whether room is short (`namespace/room.go`). Then a job that adds files is refused with `full`, and so is the commit of a transaction or a spill that does more than delete. A transaction stays open.
 A client's job that has begun to write cannot be taken back, so it waits for room or for an abort, and its caller with it. Meanwhile its transaction or branch cannot be read. It does not expire either, so it keeps its base until someone aborts it. A raw caller that gave no request ID is told `unknown`.
 
-What remains: a commit that has its version is folded whatever the room. That turns each intent into a file's row and a row of history. To pause it would hold up every large deletion, since a namespace has one staged commit.
-`TestACommitThatHasItsVersionLeavesRoomForDeleting` is expected to fail. It shows that the work goes on, and does not fill a disk.
+A commit that has its version is folded whatever the room, which turns each intent into a file's row and a row of history. It cannot pause: a large deletion would wait behind it, and nothing deleted after it could expire.
+So its room is kept in advance. As a replica checks the commit, it adds up what the fold will write, and until that is written its node counts it as used, for commits, shards and spooled blocks alike (`OwedBytes`).
+A commit that does not fit thus finds room short before it has a version, and is `full`. One that fits cannot lose its room to other work. The sum is in memory, and a start guesses it from 64 intents.
+Room that something other than Varve takes meanwhile is not kept, here or anywhere. And a deletion is never refused, though a very large one also writes many rows first ([limits](../docs/limits.md)).
 
 **Tests.** `TestCommitsWithoutShardsLeaveRoomForDeleting`, `TestAFullClusterCompactsPacksThatAreMostlyDead`, `TestAFullClusterDeletesWhileOthersKeepTryingToAdd`.
 `TestCommitsLeaveFollowersRoomForDeleting` and `TestWorkThatWasAdmittedLeavesRoomForDeleting` showed the second part, and `namespace/room_test.go` has its cases. `TestReplicasAgreeWhileRoomComesAndGoes` guards determinism.
+For the fold: `TestALargeCommitGetsNoVersionUnlessItsFoldLeavesRoomForDeleting`, `TestUploadsDoNotTakeTheRoomThatALargeCommitHasYetToWriteIn` and `TestACommitThatHasItsVersionLeavesRoomForDeleting`. Their disks are gauges, and do not fill.
 
 **Cost.** Copies, restores and empty files are refused a little earlier. A node that applies entries measures its disk 20 times a second. Protocol: `makes_room` in `Put` and `Move`, which an older build ignores.
 `Entry.short_of_room` is new, and an entry without it applies as it did. So is a message that a node sends twice a second, only while it is short.
+The fold is reckoned without compression, at a few hundred bytes a file, so a large commit may be refused that would just have fitted. While one that is too large is checked, others may be `full` too. That changed no format.

@@ -54,6 +54,8 @@ type node struct {
 	manager *replicas.Manager
 	// host is set once the meta role is open. The transport, which is older, reads it.
 	host atomic.Pointer[consensus.Host]
+	// owing is server, for the measures of the disk, which are older too.
+	owing atomic.Pointer[meta.Server]
 	// syncs is the FS of the roles.
 	syncs   *rollback.Syncs
 	witness *rollback.Witness
@@ -112,7 +114,7 @@ func (n *node) openStore(identity *membershippb.Identity) (err error) {
 		return nil
 	}
 	dir := n.FS.PathJoin(n.Dir, storeFolder)
-	config := store.Config{FS: n.storeFS, Dir: dir, ReserveBytes: n.ReserveBytes, MustExist: identity.HasRun, Log: n.Log}
+	config := store.Config{FS: owingFS{n.storeFS, n}, Dir: dir, ReserveBytes: n.ReserveBytes, MustExist: identity.HasRun, Log: n.Log}
 	n.store, err = store.Open(config)
 	// The incarnation goes on, since a new one would cost the replicas and the other shards, which may be needed.
 	// A lone node has nobody to repair from, so it waits for the part to be put back.
@@ -194,7 +196,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	}
 	running := &running{manager: n.manager, member: membership.NewMember(n.members, parts), parts: parts, witness: n.witness, server: n.server}
 	running.upkeep = collect.Start(collect.Config{
-		Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, Store: n.store, Server: n.server,
+		Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta.ForUpkeep(), Store: n.store, Server: n.server,
 		LeaseLife: n.LeaseLife, TrashFor: n.TrashFor, RecodeAfter: n.RecodeAfter, ScrubEvery: n.ScrubEvery, Log: n.Log,
 	})
 	n.onClose(func() error { running.upkeep.Close(); return nil })
@@ -209,7 +211,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		door := gateway.New(gateway.Config{
 			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, SmallCluster: n.SmallCluster,
 			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Beat: n.Beat, Cores: int(n.record.Cores), QueueDelay: n.QueueDelay, Log: n.Log,
-			Spool: &gateway.Spool{FS: n.FS, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
+			Spool: &gateway.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
 		})
 		n.onClose(func() error { door.Close(); return nil })
 		running.gateway = door
@@ -292,6 +294,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		n.onClose(server.Close)
 		n.server, parts.Host = server, server.Host()
 		n.host.Store(parts.Host)
+		n.owing.Store(server)
 		audit.Serve(parts.Net, parts.Host, parts.Maps)
 	}
 	if identity.HasRun {

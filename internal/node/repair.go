@@ -11,7 +11,7 @@ import (
 // startRepair needs upkeep to be running.
 func (n *node) startRepair(r *running) {
 	config := repair.Config{
-		Net: r.parts.Net, Maps: r.parts.Maps, Meta: r.parts.Meta, Server: n.server, Salvage: r.upkeep.Move,
+		Net: r.parts.Net, Maps: r.parts.Maps, Meta: r.parts.Meta.ForUpkeep(), Server: n.server, Salvage: r.upkeep.Move,
 		LeaseLife: n.LeaseLife, BytesPerSecond: n.RepairBytesPerSecond, InventoryEvery: n.ScrubEvery, Log: n.Log,
 	}
 	if n.store != nil {

@@ -13,10 +13,11 @@ import (
 const (
 	// answerWait is how long a proposal waits, give or take a tick.
 	answerWait = 2500 * time.Millisecond
-	// slowWait is added for a command that is in the log, while its leader leads. It may have to wait out one sync
-	// and then its own, and if it were given up and sent again it would take as long again. A fresh read waits as long, for all
-	// that entered the log before the leader began to refuse (lag.go).
+	// slowWait is added for a fresh read, which waits for all that entered the log before the leader began to refuse (lag.go).
 	slowWait = 4 * time.Second
+	// loggedWait is added for a command that is in the log, while its leader leads, and outlasts its sender's search. It may have to wait out one sync
+	// and then its own, and if it were given up and sent again it would take as long again.
+	loggedWait = 8 * time.Second
 	// successorTicks is how long a proposal outlives its leader's term, in case the next leader commits it.
 	successorTicks = 6
 
@@ -79,7 +80,7 @@ func (p *proposal) finish(result any, err error) {
 }
 
 // Propose offers a command to the group's log. The command must not be changed until done is called, which
-// happens exactly once, maybe before Propose returns, and within about 7 seconds. done must not block.
+// happens exactly once, maybe before Propose returns, and within about 11 seconds. done must not block.
 //
 // With errs.Unknown the command may yet commit. With any other error (*NotLeader, ErrNoGroup, errs.Overloaded,
 // errs.Full, errs.Unavailable, errs.Invalid) it never will. Commands from one goroutine enter the log in order.
@@ -88,7 +89,7 @@ func (h *Host) Propose(group uint64, command []byte, done func(result any, err e
 		done(nil, errs.New(errs.Invalid, "a command must have 1 to %d bytes, not %d", MaxCommandBytes, len(command)))
 		return
 	}
-	h.submit(group, &proposal{kind: raftpb.EntryNormal, data: command, done: done, grace: slowWait})
+	h.submit(group, &proposal{kind: raftpb.EntryNormal, data: command, done: done, grace: loggedWait})
 }
 
 func (h *Host) submit(group uint64, p *proposal) {

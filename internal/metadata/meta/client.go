@@ -17,18 +17,19 @@ import (
 )
 
 // Client reaches the groups from any node. Every call ends within a few seconds, or about slowPatience if a
-// replica is at work on it.
+// replica is at work on it. A query may take longer once others like it have failed for that (patience.go).
 type Client struct {
 	net     *transport.Net
 	maps    *cluster.Cache
 	leaders sync.Map // group → consensus.ReplicaID, as last heard
+	grants  grants
 	// refreshing is set while the root is asked for its map on behalf of searches that have strayed.
 	refreshing atomic.Bool
 }
 
 // NewClient returns a client that finds groups by the node's map.
 func NewClient(net *transport.Net, maps *cluster.Cache) *Client {
-	return &Client{net: net, maps: maps}
+	return &Client{net: net, maps: maps, grants: grants{longest: longestRead, life: readGrantLife}}
 }
 
 // Doubt records whether some attempt at a command may have entered the log without an answer (rule 9).
@@ -100,9 +101,10 @@ func (c *Client) QueryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 // queryReplica gives an answer that is an error as both.
 func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, replica uint64, query *pb.Query, vouch bool) (*pb.Answer, error) {
 	s := c.search(kindQuery, &metapb.Request{Group: ns.Id, Body: encode(query), ThisReplica: true, Vouch: vouch}, "namespace "+ns.Name, nil)
-	s.asked = consensus.ReplicaID(replica)
+	s.asked, s.question = consensus.ReplicaID(replica), query
 	defer s.dropLate()
-	reply, err := s.ask(ctx, patience)
+	reply, err := s.ask(ctx, c.Patience(ns, query, patience))
+	s.noteOutlasted()
 	if err != nil || reply.Elsewhere {
 		return nil, errs.New(errs.Unavailable, "replica %v of namespace %s gave no answer: %v", s.asked, ns.Name, cmp.Or(err, consensus.ErrNoGroup))
 	}
@@ -122,7 +124,7 @@ func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, anyReplica bool, wait time.Duration) (*pb.Answer, uint32, error) {
 	answer, request := &pb.Answer{}, &metapb.Request{Group: ns.Id, Body: encode(query), AnyReplica: anyReplica}
 	s := c.search(kindQuery, request, "namespace "+ns.Name, ns.Replicas)
-	s.wait = wait
+	s.wait, s.question = wait, query
 	if err := s.run(ctx, answer); err != nil {
 		return nil, 0, err
 	}

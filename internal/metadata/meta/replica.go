@@ -79,6 +79,7 @@ func (r *replica) Applied() {
 	r.mu.Unlock()
 	r.server.garbage.add(r.group, r.machine.TakeGarbage())
 	r.server.agenda.add(r)
+	r.server.noteOwed(r.group, r.machine.OwedBytes())
 	r.server.room.watch()
 	if _, listed := r.server.untidy.Load(r.group); !listed && progress.NeedsUpkeep() {
 		r.server.untidy.Store(r.group, nil)

@@ -28,11 +28,14 @@ const (
 // every entry is refused, and so nothing could be deleted.
 type room struct {
 	usage     func() (vfs.DiskUsage, error)
+	owed      func() uint64
 	keptBytes uint64
 	tell      func(short bool)
 	closed    <-chan struct{}
 
 	short, measuring atomic.Bool
+	// lastAvailable is what the last measure found, or 0 if it failed.
+	lastAvailable atomic.Uint64
 	// others has, for each node that says it is short, until when that is believed. anyOther is set once one has.
 	others   sync.Map // uint32 → time.Time
 	anyOther atomic.Bool
@@ -51,7 +54,7 @@ func (s *Server) admitToRoom(group uint64, body []byte) error {
 
 // shortOfRoom reports whether this node is, or a voter that the group cannot commit without. One that it can is gone round.
 func (s *Server) shortOfRoom(group uint64) bool {
-	if short := s.room.short.Load(); short || !s.room.anyOther.Load() {
+	if short := s.room.short.Load() || s.outgrewMeasure(group); short || !s.room.anyOther.Load() {
 		return short
 	}
 	status, _ := s.host.Status(group)
@@ -65,6 +68,36 @@ func (s *Server) shortOfRoom(group uint64) bool {
 		}
 	}
 	return short > 0 && roomy <= len(status.Voters)/2
+}
+
+// outgrewMeasure reports whether a group has come to owe too much since the disk was measured. A check may end before the next measure.
+func (s *Server) outgrewMeasure(group uint64) bool {
+	bytes, owes := s.owing.Load(group)
+	available := s.room.lastAvailable.Load()
+	return owes && available != 0 && available < s.room.keptBytes+bytes.(uint64)
+}
+
+// OwedBytes is about how much large commits have yet to write to this node's tables. Whoever measures the disk is to count it as used.
+func (s *Server) OwedBytes() (sum uint64) {
+	if !s.opened.Load() {
+		return 0
+	}
+	for group, bytes := range s.owing.Range {
+		if s.replica(group.(uint64)) == nil {
+			s.owing.Delete(group)
+		} else if status, hosted := s.host.Status(group.(uint64)); hosted && status.Stopped == nil {
+			sum += bytes.(uint64)
+		}
+	}
+	return sum
+}
+
+func (s *Server) noteOwed(group, bytes uint64) {
+	if bytes > 0 {
+		s.owing.Store(group, bytes)
+	} else if _, listed := s.owing.Load(group); listed {
+		s.owing.Delete(group)
+	}
 }
 
 // tellShort tells all who may lead a group of this node's. A node that has room sends nothing.
@@ -103,7 +136,8 @@ func (r *room) measure() {
 	var told time.Time
 	for short := true; short; {
 		usage, err := r.usage()
-		short = err == nil && usage.AvailBytes < r.keptBytes
+		short = err == nil && usage.AvailBytes < r.keptBytes+r.owed()
+		r.lastAvailable.Store(usage.AvailBytes)
 		if r.short.Swap(short) != short || short && time.Since(told) >= tellEvery {
 			r.tell(short)
 			told = time.Now()

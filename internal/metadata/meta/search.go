@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 const (
@@ -33,6 +34,8 @@ type search struct {
 	name     string
 	replicas []uint64
 	evidence *Evidence
+	// question is set if the request is a query of a namespace.
+	question *pb.Query
 
 	// first is an attempt that was made before the search began to run. It is always read, since it may have been applied.
 	first *attempt
@@ -73,9 +76,10 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 	}
 	timeout := attemptTimeout * time.Duration(1+len(s.request.Body)>>20)
 	start, allowed := time.Now(), patience+timeout-attemptTimeout
+	granted := s.grants.of(s.request.Group, s.question)
 	inTime := func() bool {
 		if time.Since(start) >= allowed && s.atWork() != 0 {
-			allowed = max(allowed, slowPatience)
+			allowed = max(allowed, slowPatience, granted)
 		}
 		return time.Since(start) < allowed
 	}
@@ -113,6 +117,7 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 			s.lookAgain()
 		}
 	}
+	s.noteOutlasted()
 	if replica := s.atWork(); replica != 0 && cause == nil {
 		cause = fmt.Errorf("replica %v is slow: its node is up, and has not finished the work", replica)
 	}

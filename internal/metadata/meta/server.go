@@ -68,6 +68,7 @@ type Server struct {
 	replicas sync.Map // group → *replica, for namespaces
 	untidy   sync.Map // of groups
 	asking   sync.Map // likewise
+	owing    sync.Map // group → uint64, for those whose staged commit has yet to write so many bytes
 	asked    chan struct{}
 	queries  chan func()
 	looks    chan struct{} // one for each that is under way
@@ -100,7 +101,7 @@ func Open(c Config) (*Server, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	s.room = room{usage: c.Usage, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
+	s.room = room{usage: c.Usage, owed: s.OwedBytes, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
 	host, err := consensus.Open(consensus.Config{
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(),
@@ -146,6 +147,7 @@ func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machi
 		return nil, err
 	}
 	s.replicas.Store(group, r)
+	s.noteOwed(group, r.machine.OwedBytes())
 	if r.now().SealIndex != 0 {
 		s.agenda.add(r) // It may never apply another entry.
 	}

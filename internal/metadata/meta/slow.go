@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -14,20 +15,22 @@ import (
 type lateCall struct {
 	*transport.Pending
 	replica consensus.ReplicaID
+	sent    time.Time
 }
 
 // call sends the request to the replica whose turn it is, or waits on if that has the request already.
 func (s *search) call(ctx context.Context) (data []byte, err error) {
 	var pending *transport.Pending
+	sent := time.Now()
 	if i := slices.IndexFunc(s.late, func(q lateCall) bool { return q.replica == s.asked }); i >= 0 {
-		pending = s.late[i].Pending
+		pending, sent = s.late[i].Pending, s.late[i].sent
 		s.late = slices.Delete(s.late, i, i+1)
 	} else if pending, err = s.net.Begin(s.asked.Peer(), s.lane, s.kind, transport.Passenger{Message: s.request, Wait: s.wait}); err != nil {
 		return nil, err
 	}
 	s.wait = 0
 	if data, err = pending.Wait(ctx); errors.Is(err, transport.ErrPending) {
-		s.late = append(s.late, lateCall{pending, s.asked})
+		s.late = append(s.late, lateCall{pending, s.asked, sent})
 	}
 	return data, err
 }
@@ -40,6 +43,15 @@ func (s *search) atWork() consensus.ReplicaID {
 		}
 	}
 	return 0
+}
+
+// noteOutlasted ends a search that has had no answer. A replica that only waits for its group refuses after a while, and so adds little.
+func (s *search) noteOutlasted() {
+	for _, q := range s.late {
+		if !s.net.Suspect(q.replica.Peer().Node) {
+			s.grants.outlasted(s.request.Group, s.question, time.Since(q.sent))
+		}
+	}
 }
 
 func (s *search) dropLate() {

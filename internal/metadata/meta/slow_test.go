@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -49,6 +48,8 @@ func TestAQueryThatNeedsLongerThanASearchLastsIsAnsweredAtLast(t *testing.T) {
 			g.expectSlowness(err)
 			err = g.list(false)
 		}
-		knownbug.Expect(g.t, "43", err != nil, "a query that needs over 10 s fails however often it is sent")
+		if err != nil {
+			g.t.Errorf("a query that needs over 10 s fails however often it is sent: %v", err)
+		}
 	})
 }

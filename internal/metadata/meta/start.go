@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -28,7 +29,7 @@ func (c *Client) Start(ns *clusterpb.Namespace, command *pb.Command, on *Evidenc
 	}
 	// Like any other, this call stays out if it is slow. A second copy would double the work of a leader that is behind.
 	if pending, err := c.net.Begin(leader.Peer(), transport.Calls, kindPropose, s.request); err == nil {
-		s.late = append(s.late, lateCall{pending, leader})
+		s.late = append(s.late, lateCall{pending, leader, time.Now()})
 	}
 	go func() {
 		s.asked = leader

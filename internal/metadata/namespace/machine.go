@@ -45,6 +45,8 @@ type Machine struct {
 	unsaved pb.History
 	// shortOfRoom is what the entry that is being applied says, or else the last.
 	shortOfRoom bool
+	// owedBytes counts for OwedBytes.
+	owedBytes uint64
 }
 
 // Seed writes the rows that a namespace starts with.
@@ -56,7 +58,7 @@ func Seed(batch *tables.Batch, settings *varvepb.Settings) {
 func Open(rows *tables.Reader) (*Machine, error) {
 	m := &Machine{header: readHeader(rows), leases: loadLeases(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
 	m.touched.New = func() any { return &blockRows{} }
-	m.outcomes = loadOutcomes(rows)
+	m.outcomes, m.owedBytes = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit)
 	return m, rows.Err()
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -28,3 +29,49 @@ func (m *Machine) paused(lease uint64) bool {
 func (m *Machine) goesOn(lease uint64) bool { return !m.paused(lease) && !m.follows(lease) }
 
 func (m *Machine) anyGoesOn(leases []uint64) bool { return slices.ContainsFunc(leases, m.goesOn) }
+
+// A commit that has its version cannot wait for room: nothing that is deleted after it expires until it is folded. So its node
+// counts what the fold will write as used, from the check on. A commit that does not fit then finds room short before it has its
+// version, and one that does cannot lose its room to others. The count is this replica's own, and no entry applies by it.
+
+const (
+	// rowOverheadBytes is about what a row takes beside its path and its value.
+	rowOverheadBytes = 24
+	// foldSample is how many intents stand for all after a start.
+	foldSample = 64
+)
+
+// foldBytes is what it writes to fold an intent over a file: that ends the intent, and adds a change, a dead file and a living one.
+// A change has the hashes of the file that dies.
+func foldBytes(path string, intent *pb.Intent, before *pb.File) uint64 {
+	return uint64(4*(len(path)+rowOverheadBytes) + intent.File.SizeVT() + 2*before.SizeVT())
+}
+
+// OwedBytes is about how much the staged commit has yet to write. It must not be called during Apply.
+func (m *Machine) OwedBytes() uint64 {
+	if m.header.StagedCommit == nil || m.header.SealIndex != 0 {
+		return 0
+	}
+	return m.owedBytes
+}
+
+// guessOwed stands in for the count, which a start has forgotten.
+func guessOwed(rows *tables.Reader, l *pb.StagedCommit) uint64 {
+	if l == nil {
+		return 0
+	}
+	from := ""
+	if l.Version != 0 {
+		from = l.From
+	}
+	intents := rows.Scan(numberTextKey(tableIntents, l.Lease, from), numberKey(tableIntents, l.Lease+1))
+	defer intents.Close()
+	var bytes, seen uint64
+	for ; intents.Valid() && seen < foldSample; intents.Next() {
+		path, intent, before := pathOf(intents, numberedBytes, 0), &pb.Intent{}, &pb.File{}
+		intents.Read(intent)
+		rows.Get(textKey(tableFiles, path), before)
+		bytes, seen = bytes+foldBytes(path, intent, before), seen+1
+	}
+	return bytes / max(1, seen) * l.Changes
+}

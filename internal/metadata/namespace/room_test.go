@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -66,13 +65,43 @@ func TestAJobThatHasBegunToWriteWaitsForRoomAndHoldsUpNoDeletion(t *testing.T) {
 	})
 }
 
+// Its node keeps that much room for it, so it must be known before the version, and must cover what is written after.
 func TestACommitThatHasItsVersionLeavesRoomForDeleting(t *testing.T) {
-	overLargeFolder(t, lastFile, func(b *rig, ref string) {
-		b.outcome(b.awaitedWrite(ref, folderCopy("e/", false)))
-		for b.apply(b.committing(ref)); b.machine.header.Head == 1; {
-			b.apply(advancing())
+	for _, restarts := range []bool{false, true} {
+		overLargeFolder(t, lastFile, func(b *rig, ref string) {
+			b.outcome(b.awaitedWrite(ref, folderCopy("e/", false)))
+			var known uint64
+			for b.apply(b.committing(ref)); b.machine.header.Head == 1; b.apply(advancing()) {
+				known = b.machine.OwedBytes()
+			}
+			if known < b.machine.OwedBytes()*3/4 {
+				b.t.Fatalf("%d bytes were owed before the version, and %d after", known, b.machine.OwedBytes())
+			}
+			if restarts {
+				b.restart()
+				b.machine.pieceWork = 16
+			}
+			owed, before := b.machine.OwedBytes(), b.foldedBytes()
+			b.outcomeAsRoomEnds(advancing())
+			if written := b.foldedBytes() - before; written == 0 || written > owed || b.machine.OwedBytes() != 0 {
+				b.t.Fatalf("%d bytes were owed, %d were written, and %d are owed still", owed, written, b.machine.OwedBytes())
+			}
+		})
+	}
+}
+
+// foldedBytes sums the rows that a fold adds to.
+func (b *rig) foldedBytes() (sum uint64) {
+	rows := b.db.View(b.group)
+	defer rows.Close()
+	for _, table := range []byte{tableFiles, tableDeadFiles, tableVersions} {
+		cursor := rows.ScanPrefix(tableKey(table))
+		for ; cursor.Valid(); cursor.Next() {
+			row := &pb.Mark{} // It keeps the fields that it does not know.
+			cursor.Read(row)
+			sum += uint64(len(cursor.Key()) + row.SizeVT())
 		}
-		b.outcomeAsRoomEnds(advancing())
-		knownbug.Expect(b.t.(*testing.T), "53", b.machine.header.StagedCommit == nil, "a large commit that has its version is folded in the room that is kept for deleting")
-	})
+		cursor.Close()
+	}
+	return sum
 }

@@ -213,7 +213,7 @@ func (s step) advanceStagedCommit() {
 		if ready < 0 {
 			return
 		}
-		h.StagedCommit = &pb.StagedCommit{Lease: h.Committing[ready]}
+		h.StagedCommit, s.owedBytes = &pb.StagedCommit{Lease: h.Committing[ready]}, 0
 	}
 	l := h.StagedCommit
 	if l.Version != 0 {
@@ -246,6 +246,9 @@ func (s step) fold(l *pb.StagedCommit, path string, intent *pb.Intent) {
 	before := &pb.File{}
 	if !s.rows.Get(textKey(tableFiles, path), before) {
 		before = nil
+	}
+	if l == s.header.StagedCommit {
+		s.owedBytes = less(s.owedBytes, foldBytes(path, intent, before))
 	}
 	s.change(path, before, intent.File, layer{birth: l.Version, unixMs: l.UnixMs})
 }

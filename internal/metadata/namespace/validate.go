@@ -56,6 +56,10 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 	intents := s.rows.Scan(numberTextKey(tableIntents, l.Lease, l.From), numberKey(tableIntents, l.Lease+1))
 	defer intents.Close()
 	l.Mend = nil
+	staged := l == s.header.StagedCommit
+	if staged && start == "" {
+		s.owedBytes = 0 // The check may have begun again.
+	}
 	for n := 0; intents.Valid() && (n == 0 || !b.spent()) && len(l.Mend) < maxPacksToMend; n++ {
 		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
 		intents.Read(intent)
@@ -74,7 +78,9 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 		} else {
 			s.setYields(lease, path, intent, false)
 		}
-		tally(l, 1, intent, file)
+		if tally(l, 1, intent, file); staged {
+			s.owedBytes += foldBytes(path, intent, file)
+		}
 		l.From = path + "\x00"
 	}
 	if len(l.Mend) > 0 && (l.From != start || !stalled && l.StalledMs == 0) {

@@ -24,6 +24,8 @@ const (
 	rememberFor = time.Hour
 	// roundPatience keeps a namespace whose stores are silent from holding a slot for long.
 	roundPatience = time.Minute
+	// On a slow disk the surveys alone may take that long, so a round has twice as long as the last one took, up to this.
+	longestRound = time.Hour
 )
 
 // rewriter is a leader's side of upkeep. It looks at the namespaces that this node leads, and gives those that
@@ -72,6 +74,8 @@ type queue struct {
 type turn struct {
 	duty    *duty
 	running bool
+	// lastTook belongs to the rounds.
+	lastTook time.Duration
 	// led, state and plan are as they were at plannedAt, for the round that is next or running.
 	led       meta.Led
 	state     *state
@@ -199,9 +203,11 @@ func (r *rewriter) round(ctx context.Context, t *turn) (outcome, error) {
 	if ns == nil || ns.Tombstone != nil {
 		return outcome{}, nil
 	}
-	patient, cancel := context.WithTimeout(ctx, roundPatience)
+	began := time.Now()
+	patient, cancel := context.WithTimeout(ctx, max(roundPatience, min(2*t.lastTook, longestRound)))
 	defer cancel()
 	o, err := t.duty.round(patient, ns, t)
+	t.lastTook = time.Since(began)
 	if err != nil && ctx.Err() == nil {
 		level := slog.LevelWarn
 		if errors.As(err, new(noRoomError)) {

@@ -83,9 +83,10 @@ func (j *judges) freshWord(ctx context.Context, names []block.ShardName) []pb.Ve
 	if ns == nil || ns.Tombstone != nil {
 		return j.firstWord(ctx, names)
 	}
-	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	judge := &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}}
+	ctx, cancel := context.WithTimeout(ctx, j.Meta.Patience(ns, judge, verdictPatience))
 	defer cancel()
-	answer, _, err := j.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}})
+	answer, _, err := j.Meta.Query(ctx, ns, judge)
 	if err != nil || len(answer.Verdicts) != len(names) {
 		return nil
 	}
@@ -159,9 +160,13 @@ func (j *judges) archived(ctx context.Context, id uint64) bool {
 
 // ask returns nil for no answer.
 func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica consensus.ReplicaID, names []block.ShardName) []pb.Verdict {
-	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
+	judge, began := &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}}, time.Now()
+	ctx, cancel := context.WithTimeout(ctx, j.Meta.Patience(ns, judge, verdictPatience))
 	defer cancel()
-	answer, err := j.Meta.QueryReplica(ctx, ns, uint64(replica), &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}})
+	answer, err := j.Meta.QueryReplica(ctx, ns, uint64(replica), judge)
+	if time.Since(began) >= verdictPatience {
+		j.note(replicaOn{ns.Id, replica.Peer().Node}, lagging) // It is waited for only if the others are as slow.
+	}
 	if err == nil && len(answer.Verdicts) == len(names) {
 		return answer.Verdicts
 	}
