@@ -40,8 +40,17 @@ had saved nothing.
 The first could have been mended by giving up on pyarrow, but not the second: a whole file followed by a harmless exception, and a half that outlives its handler, make the same calls and raise the same exceptions.
 One of the two must be misjudged. A half comes of a program that has had an exception, and the version before it is kept; a whole file that is discarded is gone, from a program in which nothing failed. So the half is the lesser harm.
 
+*To publish only at `close`* was weighed again, by running 37 small programs against it and against the present rule. A file that was never acknowledged is no lost commit, so it would be right if the writer could be told. But a finalizer cannot raise:
+the job warns and ends with status 0. Eight ordinary writers whose files are saved now then lost them on every run, and four of those do use `with`: around `gzip.open`, `ZipFile`, `tarfile.open` or `ParquetWriter`, given `fs.open(…)`.
+Both released versions, and fsspec's own buffered file, save such files. Nor does the rule end the halves. Python's wrappers say when they are dropped, but pyarrow's destructor calls `close` as a writer would, and its half was published all the same.
+(pandas and pyarrow close what they open by name, and worked under both rules.)
+
+**The guess is no longer silent.** A dropped file that is published now warns that it may not be whole. A cache's binary file that is dropped warns that it is lost, and a file that is open at Python's exit that it may be: both said nothing.
+Nor did a second loss of the same path, since Python shows a warning once. A cache's text file that a forked child drops is no longer published.
+And `fs.transaction` no longer commits the rest if it has refused a dropped file. None of this ends the bug.
+
 **What is left** (`fsspec-dropped-file`) is listed in `docs/limits.md`. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows nine halves and three lost files, as expected failures.
 
-**Tests.** `python/tests/test_unclosed.py`, `test_dropped.py` and `test_unwinding.py`; `test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on. They run on Python 3.11.
+**Tests.** `python/tests/test_unclosed.py`, `test_dropped.py`, `test_warnings.py` and `test_unwinding.py`; `test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on. They run on Python 3.11.
 
-**Cost.** `finally: file.close()` after an exception no longer saves what was written. `fs.transaction` refuses a whole file that was left open. Beyond 16 MiB, each `write` is a system call.
+**Cost.** `finally: file.close()` after an exception no longer saves what was written. `fs.transaction` refuses a whole file that was left open. Beyond 16 MiB, each `write` is a system call. Programs that leave files to be dropped now get warnings.

@@ -4,6 +4,7 @@ They offer no hook. So their file is made to note how it was closed, which chang
 And it is given a name of its own, since all who use a path would share one. Only a whole file becomes the cache's copy.
 """
 
+import atexit
 import hashlib
 import os
 import shutil
@@ -14,9 +15,10 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from fsspec.implementations.cached import LocalTempFile, WholeFileCacheFileSystem, WriteCachedTransaction
+from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem, WholeFileCacheFileSystem, WriteCachedTransaction
 
-from ._unwinding import check_noticeable, releases_exception, warn_of_failure, warn_unfinished
+from ._copies import count_writes, install, remove, repeating, varve_beneath
+from ._unwinding import check_noticeable, releases_exception, warn_if_unheard, warn_still_open, warn_unfinished
 from .errors import Invalid
 
 
@@ -28,6 +30,8 @@ class _Notes:
     base: bytes | None = None
     #: Whether the path must have no file.
     new: bool = False
+    #: How many writes of the path the cache had seen when it was opened.
+    writes: int = 0
     #: What was being handled when it was opened. A handler may write a whole file of its own.
     handled: BaseException | None = field(default_factory=lambda: sys.exc_info()[1])
     #: What has cut it short.
@@ -35,12 +39,24 @@ class _Notes:
     dropped: bool = False
     #: Whether a finalizer is closing it, so that nobody would hear of a failure.
     unheard: bool = False
-    #: Removes the writer's file when the writer goes.
-    sweep: Any = None
     appended: bool = False
+    #: Whether it has been closed, discarded or refused, so that its writer knows what became of it.
+    ended: bool = False
+    #: Whether its own finalizer has run.
+    collected: bool = False
+    pid: int = field(default_factory=os.getpid)
+    #: Whether the local file was made for this object, and whether that has been pickled, so that another needs the file.
+    owned: bool = False
+    handed_on: bool = False
+    #: The path's file in the cache's transaction, if that was closed before this one was opened.
+    follows: Any = None
 
     def __reduce__(self) -> Any:
-        return _Notes, (self.copy, self.base, self.new)
+        return _Notes, (self.copy, self.base, self.new, self.writes)
+
+    def is_ours(self) -> bool:
+        """A forked child leaves it to its parent."""
+        return self.pid == os.getpid() and not self.handed_on
 
     def note_end(self) -> None:
         exception = sys.exc_info()[1]
@@ -48,27 +64,34 @@ class _Notes:
 
 
 _files: "weakref.WeakValueDictionary[str, Any]" = weakref.WeakValueDictionary()
+#: The local files that are open. The collector would close them before a finalizer has written its last.
+_handles: dict[str, Any] = {}
 _open_plainly, _close_plainly, _commit_plainly = LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.commit
 _reduce_plainly, _complete_plainly = LocalTempFile.__reduce__, WriteCachedTransaction.complete
 _open_many_plainly, _commit_many_plainly = WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many
+_discard_plainly = LocalTempFile.discard
 
 
 def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> None:
     # Only the caches give `fn` by name. One that is unpickled goes on with its file, and brings its notes.
-    if "fn" not in options or not _is_for_varve(fs):
+    if "fn" not in options or not varve_beneath(fs):
         _open_plainly(file, fs, path, *arguments, **options)
         return
-    notes, mode = _Notes(options["fn"]), options.get("mode", "wb")
+    notes, mode = _Notes(options["fn"], writes=count_writes(options["fn"]), owned=True), options.get("mode", "wb")
     local = _name_beside(notes.copy)
-    notes.sweep = weakref.finalize(file, _sweep, local, os.getpid())
-    notes.sweep.atexit = False  # Python closes its files later than that.
-    if "a" in mode or "r" in mode:
-        with suppress(FileNotFoundError):
-            shutil.copyfile(notes.copy, local)
-    _open_plainly(file, fs, path, *arguments, **{**options, "fn": local})
+    try:
+        if "a" in mode or "r" in mode:
+            with suppress(*() if "r" in mode else (FileNotFoundError,)):
+                shutil.copyfile(notes.copy, local)
+        _open_plainly(file, fs, path, *arguments, **{**options, "fn": local})
+    except BaseException:
+        remove(local)
+        raise
+    if not file.autocommit and os.path.exists(notes.copy):
+        notes.follows = next((each for each in list(fs.transaction.files) if each.path == path and each.closed), None)
     if "w" not in mode:
         notes.base, notes.new = _digest_local(local), "x" in mode
-    file._varve, _files[local] = notes, file
+    file._varve, _files[local], _handles[local] = notes, file, file.fh
 
 
 def _name_beside(copy: str) -> str:
@@ -77,35 +100,41 @@ def _name_beside(copy: str) -> str:
     return os.path.join(folder, f"varve-{os.urandom(16).hex()}-{name[-48:]}")
 
 
-def _sweep(local: str, pid: int) -> None:
-    if pid == os.getpid():  # A forked child must not remove its parent's.
-        _remove(local)
+class _Sweeper:
+    """Removes a writer's file after the writer has gone.
+
+    It is made only by the file's finalizer. The collector then leaves it until it has run all the others, which may yet close
+    the file. A weak reference would be called before them.
+    """
+
+    def __init__(self, file: Any) -> None:
+        self._local, self._path, self._notes = file.fn, file.path, file._varve
+
+    def __del__(self) -> None:
+        _handles.pop(self._local, None)
+        if self._notes.owned and self._notes.is_ours():
+            remove(self._local)
+        if self._notes.is_ours() and not self._notes.ended:
+            warn_unfinished(self._path)
 
 
-def _remove(local: str) -> None:
-    with suppress(FileNotFoundError):
-        os.remove(local)
+def _finalize(file: Any) -> None:
+    if (notes := vars(file).get("_varve")) and file.fn != notes.copy:
+        notes.collected, file._varve_sweeper = True, _Sweeper(file)
 
 
 def _reduce(file: Any) -> Any:
     if not (notes := vars(file).get("_varve")):
         return _reduce_plainly(file)
-    if notes.sweep:  # Whoever unpickles it needs the file.
-        notes.sweep.detach()
+    notes.handed_on = True
     return *_reduce_plainly(file), {"_varve": notes}
-
-
-def _is_for_varve(fs: Any) -> bool:
-    """Other layers, such as `dir::`, may lie between."""
-    while fs is not None and getattr(fs, "protocol", None) != "varve":
-        fs = getattr(fs, "fs", None)
-    return fs is not None
 
 
 def _dealloc_warn(file: Any, wrapper: object) -> None:
     """Python's own wrappers call this when they are dropped, before they close the file."""
     if notes := vars(file).get("_varve"):
-        notes.dropped, notes.unheard = releases_exception(), True
+        # The collector comes at any time, so there is no telling whether an exception has cut it short.
+        notes.dropped, notes.unheard = notes.collected or notes.pid != os.getpid() or releases_exception(), True
     file.fh._dealloc_warn(wrapper)
 
 
@@ -114,11 +143,30 @@ def _close(file: Any) -> None:
         _close_plainly(file)
         return
     notes.note_end()
-    _files[file.fn] = file
-    with warn_of_failure(file.path, notes.unheard and not notes.dropped):
+    notes.ended, _files[file.fn] = True, file
+    _handles.pop(file.fn, None)
+    with warn_if_unheard(file.path, notes.unheard and not notes.dropped):
         _close_plainly(file)
     if not file.autocommit and notes.exception is None and not notes.dropped:  # The cache's transaction reads its own writes.
         os.replace(shutil.copyfile(file.fn, _name_beside(notes.copy)), notes.copy)
+        _supersede(file)
+
+
+def _supersede(file: Any) -> None:
+    """A commit takes a path once. So a file that goes on from an earlier one, or replaces it, takes its place and condition."""
+    notes, files = file._varve, file.fs.transaction.files
+    earlier, notes.follows = notes.follows, None
+    if earlier is None or earlier not in files or notes.new or earlier._varve.exception is not None or earlier._varve.dropped:
+        return
+    if notes.base in (None, _digest_local(earlier.fn)):
+        notes.base, notes.new = earlier._varve.base, earlier._varve.new
+        files.remove(earlier)
+
+
+def _discard(file: Any) -> None:
+    if notes := vars(file).get("_varve"):
+        notes.ended = True
+    _discard_plainly(file)
 
 
 def _commit(file: Any) -> None:
@@ -131,16 +179,15 @@ def _commit(file: Any) -> None:
     try:
         _commit_plainly(file)
     except BaseException:
-        _remove(notes.copy)  # It may be old.
+        remove(notes.copy)  # It may be old.
         raise
     if file.closed:
-        with suppress(FileNotFoundError):  # The cache has been cleared.
-            os.replace(file.fn, notes.copy)
+        install(file.fs, file.fn, notes.copy, notes.writes)
         file.fn = notes.copy
 
 
 def _open_many(cache: Any, files: Any, **options: Any) -> Any:
-    if "r" in files.mode and "+" in files.mode and _is_for_varve(cache):  # It would change its copies, and never upload them.
+    if "r" in files.mode and "+" in files.mode and varve_beneath(cache):  # It would change its copies, and never upload them.
         return [cache._open(file.path, files.mode, **options) for file in files]
     return _open_many_plainly(cache, files, **options)
 
@@ -151,22 +198,47 @@ def _commit_many(cache: Any, files: Any) -> None:
 
 
 def _complete(transaction: Any, commit: bool = True) -> None:
-    ours, committed = [file._varve for file in transaction.files if hasattr(file, "_varve")], False
+    ours, committed = [file for file in transaction.files if hasattr(file, "_varve")], False
     try:
         _complete_plainly(transaction, commit)
         committed = commit
     finally:
         if ours and not committed:
-            for notes in ours:
-                notes.dropped = True
-                _remove(notes.copy)  # Or the cache would serve it as the file.
+            for file in ours:
+                file._varve.dropped = True
+                remove(file._varve.copy)  # Or the cache would serve it as the file.
             if transaction.fs is not None:  # Or the cache would stay in it, and never upload what is written later.
                 _complete_plainly(transaction, False)
+    for file in ours if committed else ():
+        install(file.fs, file.fn, file._varve.copy, file._varve.writes)
+        file.fn = file._varve.copy
+
+
+def _creating(pipe_file: Callable[..., Any]) -> Callable[..., Any]:
+    """In the mode `create` one cache just overwrites, and the other looks first and then does."""
+
+    def pipe_or_create(cache: Any, path: str, value: Any = None, mode: str = "overwrite", **options: Any) -> Any:
+        if mode != "create" or not varve_beneath(cache):
+            return pipe_file(cache, path, value, mode=mode, **options)
+        with cache.open(path, "xb", **options) as file:
+            file.write(value)
+
+    return pipe_or_create
+
+
+@atexit.register
+def _warn_of_open_files() -> None:
+    for file in list(_files.values()):
+        if file._varve.is_ours() and not file._varve.ended:
+            warn_still_open(file.path)
 
 
 LocalTempFile.__init__, LocalTempFile.close, LocalTempFile._dealloc_warn = _open, _close, _dealloc_warn
 LocalTempFile.commit, LocalTempFile.__reduce__, WriteCachedTransaction.complete = _commit, _reduce, _complete
-WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many = _open_many, _commit_many
+WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many = repeating(_open_many), _commit_many
+WholeFileCacheFileSystem.pipe_file = _creating(WholeFileCacheFileSystem.pipe_file)
+SimpleCacheFileSystem.pipe_file = _creating(SimpleCacheFileSystem.pipe_file)
+LocalTempFile.__del__, LocalTempFile.discard = _finalize, _discard
 
 
 def digest(file: Any) -> bytes:
@@ -203,7 +275,7 @@ def appended_to(local: str) -> Append | None:
     def note_published() -> None:
         notes.base, notes.appended, notes.new = now, True, False
 
-    return Append(notes.base, notes.new, notes.appended and now == notes.base, note_published, lambda: _remove(notes.copy))
+    return Append(notes.base, notes.new, notes.appended and now == notes.base, note_published, lambda: remove(notes.copy))
 
 
 def check_whole(local: str, path: str) -> None:
@@ -217,7 +289,9 @@ def check_whole(local: str, path: str) -> None:
         file.fh.flush()
     if notes.exception is None and not notes.dropped:
         return
-    os.remove(local)
+    notes.ended = True
+    if notes.pid == os.getpid():
+        remove(local)
     if notes.dropped or notes.exception is None:
         warn_unfinished(path)
         raise Invalid(f"{path} was not published, since its writer did not close it")

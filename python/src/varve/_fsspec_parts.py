@@ -18,7 +18,7 @@ from fsspec.compression import compr
 
 from ._publish import commit_options
 from ._sources import SPOOL_BYTES
-from ._unwinding import check_noticeable, ends_compressor, releases_exception, warn_of_failure, warn_unfinished
+from ._unwinding import check_noticeable, ends_compressor, releases_exception, warn_if_unheard, warn_still_open, warn_unfinished
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
@@ -160,8 +160,12 @@ class FileToWrite(io.BufferedIOBase):
     def _close(self) -> None:
         super().close()
         if not self._deferred:
-            with warn_of_failure(self.path, self._unheard):
-                self.commit()
+            with warn_if_unheard(self.path, self._unheard and self._publish is not None):
+                try:
+                    self.commit()
+                except BaseException:
+                    self.dropped |= self._unheard  # Or a transaction would commit the rest without it.
+                    raise
 
     def commit(self) -> None:
         try:
@@ -188,6 +192,8 @@ def _drop_files_if_dying() -> None:
     for file in list(_open_files):
         if not file.closed and getattr(sys, "last_value", None) is not file._fatal:
             file._give_up()
+        elif not file.closed and file._pid == os.getpid():
+            warn_still_open(file.path)
 
 
 class Compressed(io.BufferedIOBase):
@@ -250,7 +256,7 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._lock, self._pid = threading.Lock(), os.getpid()
         self._open: dict[str, Transaction | None] = {}
         self._written: Transaction | None = None
-        self._renewals, self._started = ExitStack(), False
+        self._renewals, self._started, self._ending = ExitStack(), False, False
         #: These go into the commit.
         self.message = self.key = ""
         self.on_conflict: OnConflict = ""
@@ -263,6 +269,9 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._started, self._pid = True, os.getpid()
         super().start()
 
+    def at_end(self, callback: Callable[[], None]) -> None:
+        self._renewals.callback(callback)
+
     def locate(self, address: Address, write: bool) -> Address:
         if self._pid != os.getpid():
             # The parent commits only what it knows to have been written.
@@ -273,6 +282,8 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
                 )
             return address if txn is None else replace(address, ref=txn.ref)
         with self._lock:
+            if self._ending:
+                raise Invalid("another thread has just ended fs.transaction; nothing was applied")
             if address.namespace not in self._open or write and self._open[address.namespace] is None:
                 self._open[address.namespace] = self._begin(address.namespace, write)
             txn = self._open[address.namespace]
@@ -297,6 +308,8 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
                 fs._intrans, fs._transaction = False, None
 
     def _finish(self, commit: bool) -> None:
+        with self._lock:
+            self._ending = True
         with self._renewals:
             unclosed = [file.path for file in self.files if commit and (file.dropped or not file.closed)]
             super().complete(commit and not unclosed)

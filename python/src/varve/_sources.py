@@ -9,7 +9,7 @@ import tempfile
 import threading
 from array import array
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from typing import IO, Any
 
@@ -96,10 +96,22 @@ def _item(put: Put, content: Any, spools: ExitStack) -> Item:
         spool.seek(0)
         content = spool
     start, lock = content.tell(), threading.Lock()
+    spools.enter_context(_rewound_on_failure(content, start))
     content.seek(0, os.SEEK_END)
     seen = os.fstat(content.fileno()) if isinstance(getattr(content, "raw", content), io.FileIO) else None
     item = Item(put, max(content.tell() - start, 0), lambda at: _file_chunks(content, start + at, lock, seen))
     return _held(item) if seen or isinstance(content, mmap.mmap) else item
+
+
+@contextmanager
+def _rewound_on_failure(file: Any, start: int) -> Iterator[None]:
+    """Or a caller who repeats the write would publish only the file's end, or nothing."""
+    try:
+        yield
+    except BaseException:
+        with suppress(Exception):
+            file.seek(start)
+        raise
 
 
 def _held(item: Item) -> Item:

@@ -19,18 +19,30 @@ def check_noticeable(exception: BaseException | None, path: str) -> None:
 
 def warn_unfinished(path: str) -> None:
     """There is nobody to raise to when a file is dropped."""
-    warnings.warn(f"{path} was not published, since its writer did not finish it", RuntimeWarning, stacklevel=1)
+    _warn(f"{path} was not published, since its writer did not finish it")
+
+
+def warn_still_open(path: str) -> None:
+    """Python need not finalize what is left at its exit, and may be unable to publish or to warn if it does."""
+    _warn(f"{path} is still open as Python exits, and may not be published; close it")
 
 
 @contextmanager
-def warn_of_failure(path: str, dropped: bool) -> Iterator[None]:
-    """The finalizer of Python's wrappers swallows whatever their file's `close` raises."""
+def warn_if_unheard(path: str, dropped: bool) -> Iterator[None]:
+    """Says what has become of a dropped file. The finalizer of Python's wrappers swallows whatever its `close` raises."""
     try:
         yield
     except Exception as failure:
         if dropped:
-            warnings.warn(f"{path} was never closed, and publishing it raised {failure!r}", RuntimeWarning, stacklevel=1)
+            _warn(f"{path} was never closed, and publishing it raised {failure!r}")
         raise
+    if dropped:
+        _warn(f"{path} was never closed, and is taken as it is, though it may not be whole")
+
+
+def _warn(message: str) -> None:
+    """With no registry it is shown every time, and not only for a path's first loss."""
+    warnings.warn_explicit(message, RuntimeWarning, __file__, 0, __name__)
 
 
 def releases_exception() -> bool:

@@ -28,7 +28,8 @@ from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
 from .client import Client
 from .config import Config
-from .errors import Conflict, Invalid, NoSuchFile, NotFound
+from .errors import Conflict, Denied, Invalid, NoSuchFile, NotFound
+from .reader import Reader
 from .records import File
 from .transfers import Progress
 
@@ -119,6 +120,10 @@ class VarveFileSystem(AbstractFileSystem):
         deepest = name.count("/") + (maxdepth or float("inf"))
         names = sorted(n for n, entry in found.items() if n.count("/") <= deepest and (withdirs or entry["type"] == "file"))
         return {n: found[n] for n in names} if detail else names
+
+    def walk(self, path: str, maxdepth: int | None = None, topdown: bool = True, on_error: Any = None, **options: Any) -> Any:
+        """fsspec's own takes a refusal for an empty folder, and in the inner ones even if it is told to raise."""
+        return super().walk(path, maxdepth, topdown, on_error or _raise_if_denied, **options)
 
     def modified(self, path: str) -> datetime | None:
         return self.client.stat(self._locate(path)).modified
@@ -291,12 +296,19 @@ class VarveFileSystem(AbstractFileSystem):
                 raise
         return file
 
+    def start_transaction(self) -> Any:
+        """fsspec's own would drop the one that is open, with all that has been written to it."""
+        if self._intrans:
+            raise Invalid("transactions cannot be nested, and one is open already")
+        return super().start_transaction()
+
     # What they share
 
     def _find_old(self, at: Address) -> tuple[dict[str, Any], Any]:
         """The condition that a path stays as it is, and its open file if it has one."""
         with self.client.pinned(at) as pinned, suppress(NoSuchFile):
-            return _unchanged(self.client.stat(pinned)), self.client.open(pinned)
+            old = Reader(self.client._session, Address.parse(pinned))  # One look, since a branch is not pinned.
+            return _unchanged(old.file), io.BufferedReader(old)
         return {"if_version": ABSENT}, None
 
     @property
@@ -335,8 +347,9 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _locate(self, path: str, write: bool = False) -> Address:
         at = Address.parse(self._strip_protocol(path))
-        if self._intrans and not at.ref:
-            at = self.transaction.locate(at, write)
+        # Another thread may just be ending it. The property would then make a new one, which nobody commits.
+        if self._intrans and not at.ref and (transaction := self._transaction) is not None:
+            at = transaction.locate(at, write)
         if write or self._call is None:
             return at
         top = at.with_path("")
@@ -363,6 +376,11 @@ class VarveFileSystem(AbstractFileSystem):
             if "/" in self._strip_protocol(path):
                 raise  # The namespace or the version is missing, which says nothing of the file.
             return None
+
+
+def _raise_if_denied(error: OSError) -> None:
+    if isinstance(error, Denied):
+        raise error
 
 
 def _put(at: Address, content: Any, options: dict[str, Any], **condition: Any) -> Put:

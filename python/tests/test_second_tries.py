@@ -1,0 +1,77 @@
+"""Calls that are repeated, refused, or overtaken between two of their steps."""
+
+import io
+from contextlib import suppress
+
+import fsspec
+import pytest
+
+import varve
+
+
+@pytest.fixture
+def fs():
+    return fsspec.filesystem("varve", skip_instance_cache=True)
+
+
+def test_a_put_that_is_repeated_with_its_file_publishes_the_same_bytes(client, ns):
+    client.put(f"{ns}/a", b"old")
+    (file := io.BytesIO(b"skipped, whole")).seek(9)
+    with pytest.raises(varve.Conflict):
+        client.put(f"{ns}/a", file, if_version=varve.ABSENT)
+    client.put(f"{ns}/a", file, if_version=1)
+    assert client.read(f"{ns}/a") == b"whole"
+
+
+@pytest.mark.parametrize("options", [{}, {"on_error": "raise"}])
+def test_a_walk_that_is_refused_does_not_just_end(fs, ns, options, monkeypatch):
+    def refuse(*_, **__):
+        raise varve.Denied("the key is revoked")
+
+    fs.pipe(f"{ns}/folder/a", b"")
+    assert list(fs.walk(f"{ns}/missing")) == []
+    assert next(walk := fs.walk(ns, **options)) == (ns, ["folder"], [])
+    monkeypatch.setattr(fs.client, "ls", refuse)
+    with pytest.raises(varve.Denied):
+        next(walk)
+
+
+def test_a_second_start_does_not_drop_the_writes_of_an_open_transaction(client, fs, ns):
+    fs.start_transaction()
+    fs.pipe(f"{ns}/a", b"1")
+    with suppress(varve.Invalid):
+        fs.start_transaction()
+    fs.end_transaction()
+    assert client.read(f"{ns}/a") == b"1"
+
+
+def test_a_write_that_meets_the_end_of_its_transaction_is_applied_or_refused(client, fs, ns, monkeypatch):
+    transaction = fs.start_transaction()
+    locate = transaction.locate
+
+    def end_first(*arguments):
+        fs.end_transaction()  # As another thread might.
+        return locate(*arguments)
+
+    monkeypatch.setattr(transaction, "locate", end_first)
+    with suppress(varve.Invalid):
+        fs.pipe_file(f"{ns}/a", b"1")
+        assert client.read(f"{ns}/a") == b"1"
+    assert client.namespace(ns).transactions == 0
+
+
+def test_an_append_on_a_branch_depends_on_the_contents_that_it_read(client, fs, ns, monkeypatch):
+    branch = client.create_branch(ns, "work")
+    branch.put("log", b"first")
+    look_up = varve.reader.look_up
+
+    def overtaken(*arguments):
+        branch.put("log", b"undone")
+        return look_up(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(varve.reader, "look_up", overtaken)
+        file = fs.open(branch.url("log"), "ab")
+    branch.put("log", b"first")
+    with pytest.raises(varve.Conflict):
+        file.close()
