@@ -70,6 +70,7 @@ JOB = "import fsspec, sys; fs = fsspec.filesystem('varve'); "
 subprocess.run([sys.executable, "-c", JOB + "fs.ls(''); f = fs.open('unheard/quit', 'wb'); f.write(b'half'); sys.exit(1)"])
 
 # Whole files.
+gc.collect()  # So that no collection comes while the file lives, which would change the order of the finalizers.
 cycle = [fs.open("unheard/collected", "w")]
 cycle[0].write("whole")
 cycle.append(cycle)
