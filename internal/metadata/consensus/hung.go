@@ -34,6 +34,9 @@ func (h *Host) Hung() bool {
 	return errors.Is(h.Soundness().Failure, errHung)
 }
 
+// Done is closed once the host has stopped. It then refuses every read without touching the disk.
+func (h *Host) Done() <-chan struct{} { return h.ctx.Done() }
+
 // Resumable follows a Close without an error. It reports whether a host that Hung has stopped left all that it
 // promised on the disk, so that the same process may open it again without recovery. It notes where the log ends,
 // or the next start would take a last frame that is damaged for one that was never synced.

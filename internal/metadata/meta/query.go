@@ -30,6 +30,16 @@ func (s *Server) runQueries(ctx context.Context) {
 	}
 }
 
+// refuseQueries stands in for the workers of a host that has stopped, which may all be in reads that hang. Its node is up,
+// so callers would take silence for work, and wait ever longer (patience.go).
+func (s *Server) refuseQueries(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-s.host.Done():
+		s.runQueries(ctx)
+	}
+}
+
 // enqueue moves work that reads the disk off the goroutines of links and of Raft. What has waited for longer than its
 // caller is sure to is refused, so that a backlog does not outlive its cause. A caller that is still there asks again.
 func (c call) enqueue(run func()) {

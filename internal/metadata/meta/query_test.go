@@ -35,6 +35,7 @@ type trio struct {
 	ns     *clusterpb.Namespace
 	doors  [5]door
 	nets   [5]*transport.Net
+	hosts  [4]*consensus.Host
 	// Each query that is run holds its worker for so long.
 	takes atomic.Int64
 	runs  atomic.Int64
@@ -135,6 +136,7 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 	if err != nil {
 		g.t.Fatal(err)
 	}
+	g.hosts[n.Self().Node] = s.host
 	s.handle(kindPropose, func(c call) {
 		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
 			g.proposals.Add(1)

@@ -79,9 +79,10 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 	granted := s.grants.of(s.request.Group, s.question)
 	inTime := func() bool {
 		if time.Since(start) >= allowed && s.atWork() != 0 {
-			allowed = max(allowed, slowPatience, granted)
+			allowed = max(allowed, slowPatience)
 		}
-		return time.Since(start) < allowed
+		// What was granted is for a replica's work, and not for an outage that begins during it.
+		return time.Since(start) < allowed || time.Since(start) < granted && s.atWork() != 0
 	}
 	defer s.dropLate()
 	heard, _ := s.leaders.Load(s.request.Group)

@@ -119,6 +119,7 @@ func Open(c Config) (*Server, error) {
 	for range queryWorkers {
 		s.running.Go(func() { s.runQueries(ctx) })
 	}
+	s.running.Go(func() { s.refuseQueries(ctx) })
 	s.handle(kindPropose, s.propose)
 	s.handle(kindQuery, s.query)
 	s.net.Handle(kindPresent, s.handlePresent)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -69,10 +70,8 @@ func (j *judges) firstWord(ctx context.Context, names []block.ShardName) []pb.Ve
 	if ns.GetTombstone() != nil || ns == nil && j.archived(ctx, names[0].Namespace) {
 		return slices.Repeat([]pb.Verdict{verdictErase}, len(names))
 	}
-	for _, replica := range j.inOrder(ns) {
-		if verdicts := j.ask(ctx, ns, replica, names); verdicts != nil {
-			return verdicts
-		}
+	for _, verdicts := range j.canvass(ctx, ns, 1, &names) {
+		return verdicts
 	}
 	return nil
 }
@@ -111,12 +110,8 @@ func (j *judges) secondWord(ctx context.Context, names []block.ShardName) (r rul
 	}
 	needed, words := min(2, len(ns.GetReplicas())), map[block.ShardName]int{}
 	r.undecided = names
-	for _, replica := range j.inOrder(ns) {
+	for replica, verdicts := range j.canvass(ctx, ns, needed, &r.undecided) {
 		asked := r.undecided
-		verdicts := j.ask(ctx, ns, replica, asked)
-		if verdicts == nil {
-			continue
-		}
 		r.undecided = nil
 		for i, name := range asked {
 			if verdicts[i] == verdictErase {
@@ -158,25 +153,53 @@ func (j *judges) archived(ctx context.Context, id uint64) bool {
 	return j.Meta.Archived(ctx, id)
 }
 
-// ask returns nil for no answer.
-func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica consensus.ReplicaID, names []block.ShardName) []pb.Verdict {
-	judge, began := &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}}, time.Now()
-	ctx, cancel := context.WithTimeout(ctx, j.Meta.Patience(ns, judge, verdictPatience))
-	defer cancel()
-	answer, err := j.Meta.QueryReplica(ctx, ns, uint64(replica), judge)
-	if time.Since(began) >= verdictPatience {
-		j.note(replicaOn{ns.Id, replica.Peer().Node}, lagging) // It is waited for only if the others are as slow.
+// canvass yields the verdicts of each replica that gives any, once, on the names as they then are. The store's other work waits
+// meanwhile. So replicas that are slow get the longer wait that they have turned out to need only if too few others have answered.
+func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed int, names *[]block.ShardName) iter.Seq2[consensus.ReplicaID, []pb.Verdict] {
+	return func(yield func(consensus.ReplicaID, []pb.Verdict) bool) {
+		var slow []consensus.ReplicaID
+		for _, replica := range j.inOrder(ns) {
+			if verdicts, late := j.ask(ctx, ns, replica, *names, verdictPatience); late {
+				slow = append(slow, replica)
+			} else if verdicts != nil {
+				if needed--; !yield(replica, verdicts) {
+					return
+				}
+			}
+		}
+		for _, replica := range slow {
+			wait := j.Meta.Patience(ns, &pb.Query{Op: &pb.Query_Judge{}}, verdictPatience)
+			if needed <= 0 || wait == verdictPatience || j.Net.Suspect(replica.Peer().Node) {
+				continue
+			}
+			if verdicts, _ := j.ask(ctx, ns, replica, *names, wait); verdicts != nil {
+				j.mu.Lock()
+				delete(j.shunned, replica.Peer().Node) // Else the next question might find nobody to ask.
+				j.mu.Unlock()
+				if needed--; !yield(replica, verdicts) {
+					return
+				}
+			}
+		}
 	}
+}
+
+// ask returns nil for no answer, and says whether that was for want of time.
+func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica consensus.ReplicaID, names []block.ShardName, wait time.Duration) (_ []pb.Verdict, late bool) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	answer, err := j.Meta.QueryReplica(ctx, ns, uint64(replica), &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}})
 	if err == nil && len(answer.Verdicts) == len(names) {
-		return answer.Verdicts
+		return answer.Verdicts, false
 	}
 	j.Log.Debug("a replica gave no verdict", "namespace", ns.Name, "replica", replica, "error", err)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	if late = errors.Is(ctx.Err(), context.DeadlineExceeded); late {
+		j.note(replicaOn{ns.Id, replica.Peer().Node}, lagging)
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.shunned[replica.Peer().Node] = time.Now().Add(shunFor)
 	}
-	return nil
+	return nil, late
 }
 
 // inOrder returns the replicas that are worth asking, best first. An unknown namespace, which is nil, has none.

@@ -25,6 +25,8 @@ const (
 	leaderShare         = 0.2
 	usualBytesPerSecond = 64 << 20
 	scanBurst           = time.Second
+	// A step that takes longer has waited for a disk, and not held a core. To rest several times as long would stop all repair for hours.
+	longestCharge = 4 * time.Second
 	// Planning is timed. This stands for the rest of what a pack costs its leader: its job, its entry and its garbage (journal 77).
 	costPerNeed = 60 * time.Microsecond
 	// The packs of an outage get one part in so many of the share.
@@ -153,6 +155,7 @@ func (p *planner) step(ctx context.Context) bool {
 }
 
 func (p *planner) charge(now time.Time, rank uint32, cost time.Duration) {
+	cost = min(cost, longestCharge)
 	if p.scanning.spend(now, cost.Seconds()); ofOutage(rank) {
 		p.outages.spend(now, cost.Seconds())
 	}
