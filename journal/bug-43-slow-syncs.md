@@ -32,6 +32,15 @@ so commits are answered while syncs take under 5 s. `TestACommandIsAnsweredIfTwo
 **Cost of those two.** The tries that fail are wasted work. Once a kind of query has been slow, a replica that stalls on it is waited for longer. A node's repair looks at one namespace at a time, so a slow count holds up the others'.
 A leader that cannot commit holds its proposals 4 s longer. No format or protocol changed.
 
+**What the longer waits broke.** Each of these held up a node's collection or repair, for all its namespaces, where it had taken seconds.
+
+- A replica whose disk had hung, with all its workers in reads, neither answered nor refused, so the wait for it grew to 30 minutes. A host that has stopped now refuses what waits for a worker.
+- A search kept its longer wait after every replica had died. It now has it only while one is at work.
+- A store waited that long for one slow replica's verdicts, though the others were quick. Each is now asked for 2 s first, and for longer only if too few have answered. Where all are slow, that wastes up to 2 s for each.
+- Repair paid for a slow count with a rest 4 times as long, and its work for an outage with one 49 times as long. A step now counts for 4 s at most.
+
+Tests: `meta/hung_patience_test.go`, `collect/slow_judge_test.go` and `TestAStalledCountIsNotPaidForWithALongerRest`. A query that is running as its disk hangs is still waited for, for as long as its kind has needed.
+
 **Still open.** A client's or an operator's query that needs over 40 s fails, with an error that says so, since a gateway is to answer within 75 s. `TestAClientsQueryThatNeedsMostOfAMinuteIsAnsweredAtLast` is expected to fail.
 And while syncs take over 5 s, a commit may outlast its search and end in `unknown`. That is true, and `Settle` or the same ID ends the doubt once an entry gets through in time.
 A longer wait only moves that bound, and `TestACommandThatIsTooSlowEndsAndDoesNotBlameTheLeader` holds a call to 12 s.

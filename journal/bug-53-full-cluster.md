@@ -18,8 +18,20 @@ Room that something other than Varve takes meanwhile is not kept, here or anywhe
 
 **Tests.** `TestCommitsWithoutShardsLeaveRoomForDeleting`, `TestAFullClusterCompactsPacksThatAreMostlyDead`, `TestAFullClusterDeletesWhileOthersKeepTryingToAdd`.
 `TestCommitsLeaveFollowersRoomForDeleting` and `TestWorkThatWasAdmittedLeavesRoomForDeleting` showed the second part, and `namespace/room_test.go` has its cases. `TestReplicasAgreeWhileRoomComesAndGoes` guards determinism.
-For the fold: `TestALargeCommitGetsNoVersionUnlessItsFoldLeavesRoomForDeleting`, `TestUploadsDoNotTakeTheRoomThatALargeCommitHasYetToWriteIn` and `TestACommitThatHasItsVersionLeavesRoomForDeleting`. Their disks are gauges, and do not fill.
+For the fold: `TestALargeCommitGetsNoVersionUnlessItsFoldLeavesRoomForDeleting`, `TestUploadsDoNotTakeTheRoomThatALargeCommitHasYetToWriteIn` and `TestACommitThatHasItsVersionLeavesRoomForDeleting`. Their disks are gauges, and do not fill. `TestWhatIsOwedCoversFilesThatDieAndEndsWithTheCommit` has moves, deletions and refusals.
 
 **Cost.** Copies, restores and empty files are refused a little earlier. A node that applies entries measures its disk 20 times a second. Protocol: `makes_room` in `Put` and `Move`, which an older build ignores.
 `Entry.short_of_room` is new, and an entry without it applies as it did. So is a message that a node sends twice a second, only while it is short.
 The fold is reckoned without compression, at a few hundred bytes a file, so a large commit may be refused that would just have fitted. While one that is too large is checked, others may be `full` too. That changed no format.
+
+## Still open
+
+**On disks that fill.** Three nodes had 200 MiB each, with a reserve of 80. Copies that did not fit were `full` before they had a version, and the cluster went on deleting.
+But a compaction of the tables is not reckoned with, and for a moment one took 34 of the 60 MiB that are kept.
+
+**Deleting can use up the reserve.** With only those 60 MiB left, `rm -r` of 55,000 files whose paths had 800 bytes filled the disks. From then on every entry was refused, `ns rm` too.
+So it was when they were deleted 500 at a time, since history keeps the rows. Nothing was lost, and with larger disks the cluster went on by itself.
+`TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore` is expected to fail.
+
+**Tried.** The leader made no more pieces of a staged commit once a third of the kept room was left. The disks filled all the same: a deletion writes its intents before it is staged, and rows wait in memory where no measure sees them.
+What would work is a last share of the reserve, from which deletions of files are kept too. They would then be refused on a full cluster, which is promised not to happen.

@@ -9,5 +9,6 @@ So it did for a node whose log read, but whose record could be neither read nor 
 Nor does one that started soundly: a later start than its own is then a copy's, which it should not displace.
 
 **Tests.** `TestAHostThatCanReadNeitherItsLogNorItsStartsIsHeard` and `TestAHostThatCanNeitherReadNorSaveItsStartsIsHeard`.
+`TestProcessThatAFailedCopyHasOvertakenDoesNotVote` shows that the later number shuts out a paused original, as any copy's does.
 
 **Cost.** None. The two minutes in which a read error may pass are as before.

@@ -58,3 +58,31 @@ func TestAHostThatCanNeitherReadNorSaveItsStartsIsHeard(t *testing.T) {
 	s.eventually("the host has failed", func() bool { return h.Soundness().Failure != nil })
 	s.wantNoWaitForTheFailedHost()
 }
+
+// The copy says that its log is lost, and a recovery ends on that word. The original must not count as if nothing had been said.
+func TestProcessThatAFailedCopyHasOvertakenDoesNotVote(t *testing.T) {
+	s := withStartsToForget(t)
+	s.restart(3, true)
+	s.verify(1, 1, 2, 3)
+	original, disk := s.host(3), s.nodes[3].fs
+	t.Cleanup(func() { _ = original.Close() })
+	s.mesh.Stop(3)
+	s.nodes[3].fs = s.image(3)
+	s.openWithBadReads("/log/", startsSuffix).Despair()
+	s.wantNoWaitForTheFailedHost()
+	s.eventually("the voter has heard the copy", func() bool { return s.host(2).starts.of(id(3).Peer()) > original.starts.own.Load() })
+	s.deliver(func(l letter) bool { return l.to != 1 && l.from != 1 })
+	s.stop(3)
+	s.mesh.Cut(3)
+	net := s.mesh.Restart(3, 1)
+	s.nodes[3].fs = disk
+	s.nodes[3].host.Store(original)
+	s.onLoop(3, func() { original.config.Net = net })
+	s.intercept(3)
+	s.mesh.Heal(3)
+	s.connect()
+	s.inside(3, (*replica).rouse)
+	s.awaitWaitingFor(3, 1, id(1))
+	s.deliverAll()
+	s.verify(1, 1, 2, 3)
+}
