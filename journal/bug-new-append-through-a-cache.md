@@ -26,23 +26,9 @@ And three after it:
 - `open_files` in the mode `r+` changed the cache's copies and never uploaded them. It now opens each as `open` does.
 - The writer's own file had lost the extension that `same_names` gives it, so `numpy.save(file.name, …)` wrote elsewhere and an empty file was published. Its name now ends as the copy's does.
 
-**A copy that goes** (`fsspec-copy-removed`). A write that fails removes the cache's copy, which may be old. fsspec looks for the copy and then opens it, so a reader between the two got `TypeError` or `FileNotFoundError`.
-Each read now notes which copies it has looked for, and begins again, up to 20 times, after an error that one of those explains (`_copies.py`). A lock would have made downloads wait for each other.
+The removal of the copy made [reads fail](bug-new-cache-copy-removed.md).
 
-**A copy that stays old.** Of two who wrote a path at once, the one who had published first could leave the copy, and so could a download that a write had overtaken. The cache then served that for good.
-The writes of a path are now counted in a file beside the copy, and whoever finds that another has come between takes its copy back.
-With twelve threads in three processes on one path, 8 of 300 rounds left an old copy and 105 of 7,200 calls met one that had gone. Now none do.
-
-Five more were fixed with those:
-
-- An append through `filecache::` to a file that was not there raised `TypeError`.
-- A transaction of `simplecache::` that wrote a path twice was refused. The later file now takes the earlier one's place, and its condition.
-- A `close` by a finalizer that the collector ran lost the file, since the writer's own had been removed first. That now goes after all finalizers.
-- A cache kept what it had read or written in an `fs.transaction` beneath it that then failed. Such copies go when that ends.
-- `pipe_file(…, mode="create")` overwrote: always through `simplecache::`, and in a race through `filecache::`.
-
-**Tests.** `python/tests/test_races.py`, from `test_an_append_through_a_cache_undoes_no_other` on, `test_cached_writers.py` and `test_cached_copies.py`.
+**Tests.** `python/tests/test_races.py`, from `test_an_append_through_a_cache_undoes_no_other` on, and `test_cached_writers.py`.
 
 **Cost.** Each such append reads the file once more, and copies it locally, as does each file of a transaction. The mode `x` is refused at `close` even where the cache has a copy.
 Of a pickled file and its original, only one can be closed: the other then raises `FileNotFoundError`.
-The cache's folder has one more small file for each path that was written. After a race the next read downloads the file again.

@@ -75,3 +75,57 @@ def test_an_append_on_a_branch_depends_on_the_contents_that_it_read(client, fs, 
     branch.put("log", b"first")
     with pytest.raises(varve.Conflict):
         file.close()
+
+
+@pytest.mark.parametrize("mode", ["wb", "w", "ab"])
+def test_a_file_that_is_opened_as_its_transaction_ends_is_published_or_refused(client, fs, ns, mode, monkeypatch):
+    fs.start_transaction()
+    locate = fs._locate
+
+    def end_first(*arguments, **options):
+        monkeypatch.undo()
+        fs.end_transaction()  # As another thread might.
+        return locate(*arguments, **options)
+
+    monkeypatch.setattr(fs, "_locate", end_first)
+    with suppress(varve.Invalid):
+        with fs.open(f"{ns}/a", mode) as file:
+            file.write(b"1" if "b" in mode else "1")
+        assert client.read(f"{ns}/a") == b"1"
+
+
+def test_a_read_that_meets_the_end_of_a_transaction_is_answered(client, fs, ns, monkeypatch):
+    client.put(f"{ns}/a", b"old")
+    transaction = fs.start_transaction()
+    fs.pipe(f"{ns}/a", b"new")
+    locate = transaction.locate
+
+    def end_first(*arguments):
+        fs.end_transaction()
+        return locate(*arguments)
+
+    monkeypatch.setattr(transaction, "locate", end_first)
+    assert fs.cat(f"{ns}/a") == b"new"
+
+
+def test_a_walk_does_in_inner_folders_what_it_is_told_to_do_with_a_refusal(fs, ns, monkeypatch):
+    def refuse(*_, **__):
+        raise varve.Denied("the key is revoked")
+
+    fs.pipe(f"{ns}/folder/a", b"")
+    heard = []
+    walks = [fs.walk(ns, on_error=on_error) for on_error in ("omit", heard.append)]
+    assert [next(walk) for walk in walks] == [(ns, ["folder"], [])] * 2
+    monkeypatch.setattr(fs.client, "ls", refuse)
+    assert ([list(walk) for walk in walks], len(heard)) == ([[], []], 1)
+
+
+@pytest.mark.parametrize("start", [lambda cache: cache.start_transaction(), lambda cache: cache.transaction.start()])
+def test_a_second_start_does_not_drop_the_writes_of_a_cache_s_transaction(client, ns, start, tmp_path):
+    cache = fsspec.filesystem("simplecache", target_protocol="varve", cache_storage=str(tmp_path), skip_instance_cache=True)
+    cache.start_transaction()
+    cache.pipe(f"{ns}/a", b"1")
+    with suppress(varve.Invalid):
+        start(cache)
+    cache.end_transaction()
+    assert client.read(f"{ns}/a") == b"1"

@@ -63,3 +63,32 @@ def test_a_transaction_does_not_commit_without_a_dropped_file_that_it_refused(cl
         fs.pipe(f"{ns}/a", b"first")
         del file
     assert client.namespace(ns).head == 0
+
+
+def test_a_job_that_dies_publishes_no_half_although_warnings_are_errors(client, ns):
+    job = f"""
+import fsspec
+fs = fsspec.filesystem("varve")
+fs.ls("{ns}")
+files = [fs.open("{ns}/" + name, "wb") for name in "abc"]
+for file in files:
+    file.write(b"half")
+raise ZeroDivisionError"""
+    said = subprocess.run([sys.executable, "-W", "error", "-c", job], capture_output=True).stderr
+    assert b"was not published" in said
+    assert client.namespace(ns).head == 0
+
+
+def test_a_forked_child_leaves_a_cache_s_text_file_to_its_parent(client, ns, tmp_path):
+    job = f"""
+import fsspec, os
+file = fsspec.filesystem("simplecache", target_protocol="varve", cache_storage={str(tmp_path)!r}).open("{ns}/a", "w")
+print("half", file=file, flush=True)
+if not os.fork():
+    del file
+    os._exit(0)
+os.wait()
+print("rest", file=file)
+file.close()"""
+    subprocess.run([sys.executable, "-c", job], check=True)
+    assert (client.read(f"{ns}/a"), client.namespace(ns).head) == (b"half\nrest\n", 1)

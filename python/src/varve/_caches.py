@@ -17,7 +17,7 @@ from typing import Any
 
 from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem, WholeFileCacheFileSystem, WriteCachedTransaction
 
-from ._copies import count_writes, install, remove, repeating, varve_beneath
+from ._copies import count_writes, install, name_beside, remove, repeating, source_of, varve_beneath
 from ._unwinding import check_noticeable, releases_exception, warn_if_unheard, warn_still_open, warn_unfinished
 from .errors import Invalid
 
@@ -69,7 +69,8 @@ _handles: dict[str, Any] = {}
 _open_plainly, _close_plainly, _commit_plainly = LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.commit
 _reduce_plainly, _complete_plainly = LocalTempFile.__reduce__, WriteCachedTransaction.complete
 _open_many_plainly, _commit_many_plainly = WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many
-_discard_plainly = LocalTempFile.discard
+_discard_plainly, _start_plainly = LocalTempFile.discard, WriteCachedTransaction.start
+_start_transaction_plainly = SimpleCacheFileSystem.start_transaction
 
 
 def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> None:
@@ -78,11 +79,11 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
         _open_plainly(file, fs, path, *arguments, **options)
         return
     notes, mode = _Notes(options["fn"], writes=count_writes(options["fn"]), owned=True), options.get("mode", "wb")
-    local = _name_beside(notes.copy)
+    local = name_beside(notes.copy)
     try:
         if "a" in mode or "r" in mode:
             with suppress(*() if "r" in mode else (FileNotFoundError,)):
-                shutil.copyfile(notes.copy, local)
+                shutil.copyfile(source_of(notes.copy), local)
         _open_plainly(file, fs, path, *arguments, **{**options, "fn": local})
     except BaseException:
         remove(local)
@@ -92,12 +93,6 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
     if "w" not in mode:
         notes.base, notes.new = _digest_local(local), "x" in mode
     file._varve, _files[local], _handles[local] = notes, file, file.fh
-
-
-def _name_beside(copy: str) -> str:
-    """It ends as the copy's does, since those who write to a file by its name go by its extension."""
-    folder, name = os.path.split(copy)
-    return os.path.join(folder, f"varve-{os.urandom(16).hex()}-{name[-48:]}")
 
 
 class _Sweeper:
@@ -148,7 +143,7 @@ def _close(file: Any) -> None:
     with warn_if_unheard(file.path, notes.unheard and not notes.dropped):
         _close_plainly(file)
     if not file.autocommit and notes.exception is None and not notes.dropped:  # The cache's transaction reads its own writes.
-        os.replace(shutil.copyfile(file.fn, _name_beside(notes.copy)), notes.copy)
+        os.replace(shutil.copyfile(file.fn, name_beside(notes.copy)), notes.copy)
         _supersede(file)
 
 
@@ -197,6 +192,23 @@ def _commit_many(cache: Any, files: Any) -> None:
     _commit_many_plainly(cache, [file for file in files if not hasattr(file, "_varve") or file.fn != file._varve.copy])
 
 
+def _check_unused(transaction: Any) -> None:
+    """To start again would drop the files that it has, and leave the cache to serve them."""
+    if any(hasattr(file, "_varve") for file in transaction.files):
+        raise Invalid("transactions cannot be nested, and one is open already")
+
+
+def _start(transaction: Any) -> None:
+    _check_unused(transaction)
+    _start_plainly(transaction)
+
+
+def _start_transaction(cache: Any) -> Any:
+    if cache._intrans:
+        _check_unused(cache.transaction)
+    return _start_transaction_plainly(cache)
+
+
 def _complete(transaction: Any, commit: bool = True) -> None:
     ours, committed = [file for file in transaction.files if hasattr(file, "_varve")], False
     try:
@@ -238,6 +250,7 @@ LocalTempFile.commit, LocalTempFile.__reduce__, WriteCachedTransaction.complete 
 WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many = repeating(_open_many), _commit_many
 WholeFileCacheFileSystem.pipe_file = _creating(WholeFileCacheFileSystem.pipe_file)
 SimpleCacheFileSystem.pipe_file = _creating(SimpleCacheFileSystem.pipe_file)
+WriteCachedTransaction.start, SimpleCacheFileSystem.start_transaction = _start, _start_transaction
 LocalTempFile.__del__, LocalTempFile.discard = _finalize, _discard
 
 

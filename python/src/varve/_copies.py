@@ -1,11 +1,12 @@
 """The copies that fsspec's caches keep. Threads and processes share them, and fsspec takes no lock.
 
 A lock would make downloads wait for each other, and a finalizer could wait for its own thread. So a reader whose copy goes
-tries again. And the writes of each path are counted, so that one who was overtaken takes back the copy that it has brought.
+tries again. And the writes of each path are counted, so that one who was overtaken brings no copy.
 """
 
 import hashlib
 import os
+import shutil
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -31,6 +32,12 @@ def remove(local: str) -> None:
         os.remove(local)
 
 
+def name_beside(copy: str) -> str:
+    """It ends as the copy's does, since those who write to a file by its name go by its extension."""
+    folder, name = os.path.split(copy)
+    return os.path.join(folder, f"varve-{os.urandom(16).hex()}-{name[-48:]}")
+
+
 def count_writes(copy: str) -> int:
     try:
         return os.path.getsize(_tally(copy))
@@ -40,13 +47,40 @@ def count_writes(copy: str) -> int:
 
 def install(fs: Any, local: str, copy: str, writes: int) -> None:
     """Makes a file that has been published the copy. If others were published since `writes`, any may be the newest."""
-    with suppress(FileNotFoundError):  # The cache has been cleared.
+    brought = False
+    # The cache may have been cleared, or be full, or the tally be another user's. The write has been applied all the same.
+    with suppress(OSError):
         with open(_tally(copy), "ab") as tally:
             tally.write(b".")
-        if count_writes(copy) == writes + 1:
-            os.replace(local, copy)
+        shutil.rmtree(_porch(copy), ignore_errors=True)
+        brought = _bring(local, copy, writes + 1)
+    if not brought:
+        remove(copy)
     remove(local)
     _keep_unless_overtaken(fs, copy, writes + 1)
+
+
+def _bring(local: str, copy: str, writes: int) -> bool:
+    """Renames a file to the copy, unless there have been more writes. If it fails, the file may be gone.
+
+    It waits in the porch while they are counted. A write that comes after that empties the porch, so the rename fails.
+    """
+    if count_writes(copy) != writes:
+        return False
+    waiting = os.path.join(porch := _porch(copy), os.urandom(16).hex())
+    try:
+        with suppress(FileExistsError):
+            os.mkdir(porch)
+        os.replace(local, waiting)
+        if current := count_writes(copy) == writes:
+            os.replace(waiting, copy)
+        return current
+    except (FileNotFoundError, PermissionError):
+        return False
+    finally:
+        with suppress(OSError):
+            remove(waiting)
+            os.rmdir(porch)
 
 
 def _keep_unless_overtaken(fs: Any, copy: str, writes: int) -> None:
@@ -62,6 +96,10 @@ def _tally(copy: str) -> str:
     return os.path.join(folder, "varve-writes-" + hashlib.sha256(os.fsencode(name)).hexdigest()[:32])
 
 
+def _porch(copy: str) -> str:
+    return _tally(copy) + "-porch"
+
+
 def _copy_of(cache: Any, path: str) -> str:
     return os.path.join(cache.storage[-1], str(cache._mapper(path)))
 
@@ -74,6 +112,8 @@ class _Looks:
     #: Those that it had to fetch, with the count of writes before that.
     fetched: dict[str, int] = field(default_factory=dict)
     last_missed: bool = False
+    #: Downloads that were overtaken, by the copy that they were to be. All the call's attempts may read them, and nobody else.
+    aside: dict[str, str] = field(default_factory=dict)
 
     def explain(self, error: object) -> bool:
         """Whether it comes of a copy that has gone. fsspec looks twice, and takes the second answer for a name."""
@@ -81,8 +121,27 @@ class _Looks:
             return error.filename is not None and os.path.abspath(error.filename) in self.copies
         return isinstance(error, TypeError) and self.last_missed
 
+    def place(self, copy: str, download: str) -> None:
+        if not _bring(download, copy, self.fetched[copy]):
+            remove(copy)  # It may be one that has expired.
+            with suppress(FileNotFoundError):
+                os.replace(download, aside := name_beside(copy))
+                self.aside[copy] = aside
+
 
 _thread = threading.local()
+
+
+def placing(local: Any) -> Callable[[str], None] | None:
+    """What is to give a download its name, if it is a cache's copy."""
+    looks, copy = getattr(_thread, "looks", None), os.path.abspath(local)
+    return partial(looks.place, copy) if looks is not None and copy in looks.fetched else None
+
+
+def source_of(copy: str) -> str:
+    """What a writer who goes on from the copy is to begin with."""
+    looks = getattr(_thread, "looks", None)
+    return copy if looks is None or os.path.exists(copy) else str(looks.aside.get(os.path.abspath(copy), copy))
 
 
 def _noting(look: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
@@ -90,8 +149,11 @@ def _noting(look: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
     def check_file(cache: Any, path: str) -> Any:
         found = look(cache, path)
         if (looks := getattr(_thread, "looks", None)) is not None and varve_beneath(cache):
-            copy, looks.last_missed = _copy_of(cache, cache._strip_protocol(path)), not found
-            looks.copies.add(os.path.abspath(copy))
+            looks.copies.add(copy := os.path.abspath(_copy_of(cache, path := cache._strip_protocol(path))))
+            if not found and (aside := looks.aside.get(copy)):  # Or busy writers could overtake every attempt.
+                detail = {"original": path, "fn": aside, "blocks": True}
+                found = aside if isinstance(cache, SimpleCacheFileSystem) else (detail, aside)
+            looks.last_missed = not found
             if not found:
                 looks.fetched.setdefault(copy, count_writes(copy))
         return found
@@ -104,26 +166,35 @@ def repeating(read: Callable[..., Any]) -> Callable[..., Any]:
     def repeated(cache: Any, *arguments: Any, **options: Any) -> Any:
         if not varve_beneath(cache):
             return read(cache, *arguments, **options)
-        outer = getattr(_thread, "looks", None)
-        for left in reversed(range(_ATTEMPTS)):
-            looks = _thread.looks = _Looks()
-            try:
-                result = read(cache, *arguments, **options)
-                # `cat_ranges` returns its errors.
-                if not (left and isinstance(result, list) and any(map(looks.explain, result))):
-                    return result
-            except (TypeError, FileNotFoundError) as error:
-                if not (left and looks.explain(error)):
-                    raise
-            finally:
-                _thread.looks = outer
-                for copy, writes in looks.fetched.items():
-                    _keep_unless_overtaken(cache, copy, writes)
+        aside: dict[str, str] = {}
+        try:
+            return _repeat(cache, partial(read, cache, *arguments, **options), aside)
+        finally:
+            for local in aside.values():
+                remove(local)
 
     return repeated
 
 
-_open_plainly = WholeFileCacheFileSystem._open
+def _repeat(cache: Any, read: Callable[[], Any], aside: dict[str, str]) -> Any:
+    outer = getattr(_thread, "looks", None)
+    for left in reversed(range(_ATTEMPTS)):
+        looks = _thread.looks = _Looks(aside=aside)
+        try:
+            result = read()
+            # `cat_ranges` returns its errors.
+            if not (left and isinstance(result, list) and any(map(looks.explain, result))):
+                return result
+        except (TypeError, FileNotFoundError) as error:
+            if not (left and looks.explain(error)):
+                raise
+        finally:
+            _thread.looks = outer
+            for copy, writes in looks.fetched.items():  # A cache that decompresses writes its copy itself.
+                _keep_unless_overtaken(cache, copy, writes)
+
+
+_open_plainly, _cat_ranges_plainly = WholeFileCacheFileSystem._open, SimpleCacheFileSystem.cat_ranges
 
 
 def _open(cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
@@ -136,9 +207,16 @@ def _open(cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
     return LocalTempFile(cache, path, mode=mode, fn=copy, **options)
 
 
+def _cat_ranges(cache: Any, paths: Any, *arguments: Any, **options: Any) -> Any:
+    """fsspec's own keeps a second copy for a path that is given as a URL, which no write would replace."""
+    if varve_beneath(cache) and isinstance(paths, list | tuple):
+        paths = [cache._strip_protocol(path) for path in paths]
+    return _cat_ranges_plainly(cache, paths, *arguments, **options)
+
+
 WholeFileCacheFileSystem._open = repeating(_open)
 SimpleCacheFileSystem._open = repeating(SimpleCacheFileSystem._open)
 WholeFileCacheFileSystem.cat = repeating(WholeFileCacheFileSystem.cat)
-SimpleCacheFileSystem.cat_ranges = repeating(SimpleCacheFileSystem.cat_ranges)
+SimpleCacheFileSystem.cat_ranges = repeating(_cat_ranges)
 WholeFileCacheFileSystem._check_file = _noting(WholeFileCacheFileSystem._check_file)
 SimpleCacheFileSystem._check_file = _noting(SimpleCacheFileSystem._check_file)

@@ -35,6 +35,8 @@ class Wanted:
     metadata: Mapping[str, str] | None = None
     #: The folder below which no link is followed.
     top: Path | None = None
+    #: Takes the whole file, by its passing name, and renames it itself.
+    place: Callable[[str], None] | None = None
 
 
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
@@ -91,7 +93,10 @@ class _Saver:
                 # Some file systems report a failed write only on closing. A second handle hears of it, and keeps the lock.
                 os.close(os.dup(fd))
                 _finish(fd, file)
-                os.replace(name, file.local.name, src_dir_fd=folder, dst_dir_fd=folder)
+                if file.place is None:
+                    os.replace(name, file.local.name, src_dir_fd=folder, dst_dir_fd=folder)
+                else:
+                    file.place(str(file.local.parent / name))
 
     def _fetch_whole(self, file: Wanted, fd: int) -> None:
         with open(fd, "wb", closefd=False) as out:

@@ -189,11 +189,12 @@ _open_files: "weakref.WeakSet[FileToWrite]" = weakref.WeakSet()
 @atexit.register
 def _drop_files_if_dying() -> None:
     """Python is about to close them, even if it is ending because of an exception."""
-    for file in list(_open_files):
-        if not file.closed and getattr(sys, "last_value", None) is not file._fatal:
-            file._give_up()
-        elif not file.closed and file._pid == os.getpid():
-            warn_still_open(file.path)
+    with ExitStack() as each:  # Warnings may be errors, and the first must not leave the other files to be published.
+        for file in list(_open_files):
+            if not file.closed and getattr(sys, "last_value", None) is not file._fatal:
+                each.callback(file._give_up)
+            elif not file.closed and file._pid == os.getpid():
+                each.callback(warn_still_open, file.path)
 
 
 class Compressed(io.BufferedIOBase):
@@ -282,8 +283,10 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
                 )
             return address if txn is None else replace(address, ref=txn.ref)
         with self._lock:
-            if self._ending:
+            if self._ending and write:
                 raise Invalid("another thread has just ended fs.transaction; nothing was applied")
+            if self._ending:
+                return address
             if address.namespace not in self._open or write and self._open[address.namespace] is None:
                 self._open[address.namespace] = self._begin(address.namespace, write)
             txn = self._open[address.namespace]

@@ -21,6 +21,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import make_path_posix
 
 from ._caches import appended_to, check_whole, digest
+from ._copies import placing
 from ._downloads import Wanted, download
 from ._fsspec_parts import FileSystemTransaction, FileToRead, FileToWrite, adapt_compressors, describe, folder
 from ._trees import check_folder, entered
@@ -122,8 +123,9 @@ class VarveFileSystem(AbstractFileSystem):
         return {n: found[n] for n in names} if detail else names
 
     def walk(self, path: str, maxdepth: int | None = None, topdown: bool = True, on_error: Any = None, **options: Any) -> Any:
-        """fsspec's own takes a refusal for an empty folder, and in the inner ones even if it is told to raise."""
-        return super().walk(path, maxdepth, topdown, on_error or _raise_if_denied, **options)
+        """fsspec's own takes a refusal for an empty folder. To the inner ones it passes on the options, but not `on_error`."""
+        on_error = options.setdefault("_on_error", on_error or _raise_if_denied)
+        return super().walk(path, maxdepth, topdown, on_error, **options)
 
     def modified(self, path: str) -> datetime | None:
         return self.client.stat(self._locate(path)).modified
@@ -161,7 +163,7 @@ class VarveFileSystem(AbstractFileSystem):
                 with entered(Path(lpath), call.top):
                     pass
             else:
-                call.downloads.append(Wanted(self._locate(rpath), entry["size"], Path(lpath), top=call.top))
+                call.downloads.append(Wanted(self._locate(rpath), entry["size"], Path(lpath), top=call.top, place=placing(lpath)))
 
     # Writing
 
@@ -261,7 +263,12 @@ class VarveFileSystem(AbstractFileSystem):
         adapt_compressors()
         text = {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
         compression = get_compression(path, compression)
+        # fsspec's own would defer it to a transaction that nobody commits, if another thread has just ended this one.
+        transaction = self._transaction if self._intrans and "autocommit" not in options else None
+        options.setdefault("autocommit", True)
         file = outer = super().open(path, mode.replace("t", "").replace("b", "") + "b", block_size, cache_options, **options)
+        if transaction is not None:
+            transaction.files.append(file)
         try:
             if compression is not None:
                 outer = compr[compression](file, mode=mode[0])
