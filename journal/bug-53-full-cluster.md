@@ -27,7 +27,7 @@ The fold is reckoned without compression, at a few hundred bytes a file, so a la
 ## Still open
 
 **On disks that fill.** Three nodes had 200 MiB each, with a reserve of 80. Copies that did not fit were `full` before they had a version, and the cluster went on deleting.
-But a compaction of the tables is not reckoned with, and for a moment one took 34 of the 60 MiB that are kept.
+But a compaction of the tables is not reckoned with, and for a moment 34 of the 60 MiB that are kept were in use. With a reserve of a few MiB, one that does not fit makes the node `full` by itself.
 
 **Deleting can use up the reserve.** With only those 60 MiB left, `rm -r` of 55,000 files whose paths had 800 bytes filled the disks. From then on every entry was refused, `ns rm` too.
 So it was when they were deleted 500 at a time, since history keeps the rows. Nothing was lost, and with larger disks the cluster went on by itself.

@@ -3,8 +3,8 @@ package node_test
 import (
 	"crypto/rand"
 	"fmt"
-	"math"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,48 +12,44 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
-	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
-// fillingFS is a disk that its files use up.
+// fillingFS is a disk that new rows use up. Compactions take nothing from it, so it fills at a known point.
 type fillingFS struct {
-	*disktest.FS
-	totalBytes atomic.Int64
+	vfs.FS
+	availableBytes atomic.Int64
 }
 
-func newFillingFS() *fillingFS {
-	f := &fillingFS{FS: disktest.New()}
-	f.totalBytes.Store(math.MaxInt32)
-	f.SetHook(func(op disktest.Op, path string) error {
-		if op == disktest.Write && f.usedBytes("/node") >= f.totalBytes.Load() {
-			return disktest.Full(op, path)
-		}
-		return nil
-	})
-	return f
+type fillingFile struct {
+	vfs.File
+	disk *fillingFS
 }
 
-func (f *fillingFS) usedBytes(path string) (sum int64) {
-	if info, err := f.Stat(path); err == nil && !info.IsDir() {
-		return info.Size()
+func (f *fillingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	if err != nil || category != "write-back" {
+		return file, err
 	}
-	names, _ := f.List(path) // What has just gone takes no room.
-	for _, name := range names {
-		sum += f.usedBytes(f.PathJoin(path, name))
+	return fillingFile{file, f}, nil
+}
+
+func (f fillingFile) Write(p []byte) (int, error) {
+	if f.disk.availableBytes.Add(-int64(len(p))) < 0 {
+		return 0, syscall.ENOSPC
 	}
-	return sum
+	return f.File.Write(p)
 }
 
 func (f *fillingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	total := f.totalBytes.Load()
-	return vfs.DiskUsage{TotalBytes: uint64(total), AvailBytes: uint64(max(0, total-f.usedBytes("/node")))}, nil
+	return vfs.DiskUsage{TotalBytes: 4 << 30, AvailBytes: uint64(max(0, f.availableBytes.Load()))}, nil
 }
 
 func TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore(t *testing.T) {
 	const reserveBytes = 4 << 20
-	s, disk, config := newSite(t), newFillingFS(), blank("n1", "a", "n1:1")
+	s, disk, config := newSite(t), &fillingFS{FS: vfs.NewMem()}, blank("n1", "a", "n1:1")
 	config.FS, config.ReserveBytes = disk, reserveBytes
-	defer disk.totalBytes.Store(math.MaxInt32)
+	disk.availableBytes.Store(3 << 30)
+	defer disk.availableBytes.Store(3 << 30)
 	n1 := s.start(config)
 	c := s.client(n1)
 	var err error
@@ -74,7 +70,7 @@ func TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore(t *testing.T) {
 		}
 		must(t, s.change(c, puts...))
 	}
-	disk.totalBytes.Store(disk.usedBytes("/node") + reserveBytes)
+	disk.availableBytes.Store(reserveBytes)
 	err = s.change(c, client.Delete("old/").Recursive())
 	// Rows reach the disk once the log needs its room back. These entries see to that, and keep nothing.
 	absent := make([]client.Change, 200)
