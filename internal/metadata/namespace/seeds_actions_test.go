@@ -47,6 +47,9 @@ func (s *sim) act() {
 		}
 	}
 	actions = append(actions, s.commitSome, s.advanceSome)
+	if s.newer != nil {
+		actions = append(actions, s.overtakeSome, s.overtakeSome, s.overtakeSome, s.repeatSome)
+	}
 	for range 40 + s.IntN(160) {
 		oneOf(s, actions...)()
 		switch {
@@ -60,7 +63,7 @@ func (s *sim) act() {
 
 // send delivers a command now, or later, or both. The result is nil if not now.
 func (s *sim) send(command *pb.Command) *pb.Result {
-	if s.oneIn(5) {
+	if s.dress(command); s.oneIn(5) {
 		if s.inFlight = append(s.inFlight, command); s.oneIn(2) {
 			return nil
 		}
@@ -154,11 +157,11 @@ func (s *sim) drawChange(tree files) *pb.Change {
 			c.Blocks = append(c.Blocks, s.drawBlock())
 		}
 	case kind == 15:
-		change.Op = &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: s.drawRef()}}
+		change.Op = &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: s.drawSource()}}
 	default:
 		copied := &varvepb.Copy{From: from, Move: s.oneIn(2), MissingOk: missingOK}
 		if change.Op = (&varvepb.Change_Copy{Copy: copied}); !copied.Move && s.oneIn(2) {
-			copied.FromRef = s.drawRef()
+			copied.FromRef = s.drawSource()
 		}
 	}
 	if s.oneIn(6) {
@@ -225,6 +228,11 @@ func (s *sim) publish(commit *pb.Commit) {
 		for _, refusal := range result.Refusals {
 			commit.Packs[refusal.Pack] = s.writePack(commit.Packs[refusal.Pack].Blocks, refusal.Scheme)
 		}
+		result = s.send(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
+	}
+	if result.GetOvertaken() {
+		commit = commit.CloneVT()
+		commit.AskedHead, commit.AskedStamp = nil, nil
 		result = s.send(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
 	}
 	if result.GetTooLarge() && len(s.open) < maxOpenInSim {
@@ -314,7 +322,10 @@ func (s *sim) renewOrAbort() {
 	}
 }
 
-func (s *sim) advanceOnce() { s.deliver(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}) }
+func (s *sim) advanceOnce() {
+	s.answerSome()
+	s.deliver(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+}
 
 func (s *sim) advanceSome() {
 	for range oneOf(s, 1, 1, 2, 3) {

@@ -319,7 +319,7 @@ func (s *sim) settleDown() {
 	s.advanceOnce()
 	for round := 0; ; round++ {
 		p := s.machine.Progress()
-		if !p.Urgent && !p.Mending && p.DueMs > s.nowMs {
+		if !p.Urgent && !p.Mending && p.DueMs > s.nowMs && !s.waitsForLeader() {
 			break
 		}
 		if round == maxRounds {

@@ -12,7 +12,7 @@ import (
 
 // deliver applies any command at any time, judges the result, and brings the model up to date.
 func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
-	if command.Request != nil {
+	if s.dress(command); command.Request != nil {
 		result = s.judgeRequest(command)
 		// A spill is offered once, whatever the answer.
 		if t := s.open[command.GetCommitTransaction().GetTransaction()]; t != nil && t.kind == pb.Transaction_KIND_SPILL && t.waiting == nil {
@@ -22,6 +22,7 @@ func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
 		result = s.judgeCommand(command)
 	}
 	for _, ref := range keysOf(s.open) {
+		s.observeNewer(s.open[ref])
 		s.observe(s.open[ref])
 	}
 	s.observeExpiry(command)
@@ -54,7 +55,7 @@ func (s *sim) judgeRequest(command *pb.Command) *pb.Result {
 		result := s.judgeCommand(command)
 		if result.Error == nil || result.Error.Settled {
 			s.outcomes[string(id.Nonce)] = result
-		} else if len(result.Refusals) == 0 && !result.TooLarge && !result.Error.InProgress && !result.Error.SendBytes {
+		} else if len(result.Refusals) == 0 && !result.TooLarge && !result.Overtaken && !result.Error.InProgress && !result.Error.SendBytes {
 			breakf("%v is not settled", result)
 		}
 		return result
@@ -91,7 +92,7 @@ func (s *sim) judgeCommand(command *pb.Command) *pb.Result {
 	case *pb.Command_Settle:
 		return wantEnding(s.apply(command), ending{code: errs.Unavailable})
 	case *pb.Command_CreateSnapshot, *pb.Command_DeleteSnapshot:
-		return wantEnding(s.apply(command), s.changeSnapshots(command))
+		return s.checkSaidRemoved(command, wantEnding(s.apply(command), s.changeSnapshots(command)))
 	case *pb.Command_Configure:
 		s.keepVersions, s.keepForMs, s.keepKeysForMs = *op.Configure.KeepVersions, *op.Configure.KeepForMs, *op.Configure.KeepKeysForMs
 		s.configuredAt = s.index() + 1
@@ -106,6 +107,8 @@ func (s *sim) judgeCommand(command *pb.Command) *pb.Result {
 				s.nodes[store.Node] = store
 			}
 		}
+	case *pb.Command_Vouch:
+		return s.judgeVouch(command)
 	case *pb.Command_Batch:
 		return s.judgeBatch(command)
 	case *pb.Command_Swap:
@@ -173,6 +176,9 @@ func (s *sim) noteEndLease(end *pb.EndLease) {
 
 func (s *sim) judgeCommit(command *pb.Command) *pb.Result {
 	commit := command.GetCommit()
+	if version, found := s.repeatedCall(commit); found {
+		return s.wantDecidedEarly(s.apply(command), ending{version: version})
+	}
 	if want, decided := s.decidedEarly(commit.Options, spellOut(commit.Changes)); decided {
 		return s.wantDecidedEarly(s.apply(command), want)
 	}
@@ -194,10 +200,12 @@ func (s *sim) judgeCommit(command *pb.Command) *pb.Result {
 		return result
 	case result.Error.GetInProgress() && s.mayHoldUp(p.edits):
 		return wantInProgress(result, errs.Overloaded)
-	case s.turnedAway(gate, result):
+	case s.turnedBack(commit, result), s.turnedAway(gate, result):
 		return result
 	default:
+		s.checkAsked(command, p.edits)
 		s.makeVersion(p.edits, commit.Options, spellOut(commit.Changes), commit.Options.GetAuthor())
+		s.noteCall(commit)
 		s.reachIf(folding, "commit beside a fold")
 		return wantEnding(result, ending{version: s.newest()})
 	}

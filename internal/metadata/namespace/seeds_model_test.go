@@ -182,6 +182,9 @@ func (m *model) versionOf(ref string) (version uint64, found bool) {
 	if ref == "" {
 		return m.newest(), true
 	}
+	if ref[0] == '~' {
+		return m.countBack(ref)
+	}
 	if version, err := strconv.ParseUint(ref[1:], 10, 64); err == nil && ref[0] == 'v' {
 		return version, m.retained(version)
 	}

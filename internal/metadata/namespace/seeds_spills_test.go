@@ -91,7 +91,7 @@ func (s *sim) conditionsMet(t *modelTxn) bool {
 // mayHoldUp reports whether a commit may be told to wait, which only a spill that reads one of its paths can ask.
 func (s *sim) mayHoldUp(all edits) bool {
 	for _, t := range s.open {
-		if t.kind == pb.Transaction_KIND_SPILL && t.waiting != nil && !t.busy {
+		if t.kind == pb.Transaction_KIND_SPILL && t.waiting != nil && !t.busy || s.holdsWriters(t) {
 			for path := range all {
 				if slices.ContainsFunc(t.claims, func(claim string) bool { return covers(claim, path) }) {
 					s.reached["commit held up"] = true

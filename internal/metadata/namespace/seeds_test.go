@@ -36,6 +36,7 @@ import (
 //	seeds_reads_test.go    whether every query answers as the model does
 //	seeds_disks_test.go    shards, erase orders, upkeep, and what may remain at the end
 //	seeds_repair_test.go   repair and re-coding
+//	seeds_newer_test.go    more histories, with the fields that entries of format 2.10 lack
 //
 // The model leaves the machine free in when it does large work, and in nothing else. So the test looks
 // inside to learn that a job, a staged commit or an expiry has happened, and then judges whether it was allowed to.
@@ -70,6 +71,20 @@ func rarePaths() []string {
 }
 
 func TestRandomHistoriesKeepWhatIsNeededAndNothingElse(t *testing.T) {
+	reached := runSeeds(t, func(*sim) {})
+	if t.Failed() || *seedCount < seedsToReachAll {
+		return
+	}
+	t.Log("Seeds that reached each rare path:")
+	for _, path := range rarePaths() {
+		if t.Logf("%8d  %s", reached[path], path); reached[path] == 0 {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
+// runSeeds returns how many seeds reached each rare path.
+func runSeeds(t *testing.T, prepare func(*sim)) map[string]int {
 	var (
 		taken, failures atomic.Uint64
 		mu              sync.Mutex
@@ -79,6 +94,7 @@ func TestRandomHistoriesKeepWhatIsNeededAndNothingElse(t *testing.T) {
 	runSome := func(db *tables.DB, from, to uint64) {
 		for seed := from; seed < to; seed++ {
 			s := newSim(db, seed)
+			prepare(s)
 			err := s.run()
 			if *seedCount == 1 {
 				t.Logf("work per piece: %d\n%s", s.pieceWork, s.story())
@@ -115,15 +131,8 @@ func TestRandomHistoriesKeepWhatIsNeededAndNothingElse(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if t.Failed() || *seedCount < seedsToReachAll {
-		return
-	}
-	t.Logf("%d seeds, %d entries. Seeds that reached each rare path:", *seedCount, entries)
-	for _, path := range rarePaths() {
-		if t.Logf("%8d  %s", reached[path], path); reached[path] == 0 {
-			t.Errorf("no seed reached %q", path)
-		}
-	}
+	t.Logf("%d seeds, %d entries.", *seedCount, entries)
+	return reached
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
@@ -204,6 +213,8 @@ type sim struct {
 	reported bool
 	// member is set while a command of a batch is judged.
 	member *member
+	// newer is nil in the histories that draw nothing of seeds_newer_test.go.
+	newer *newer
 }
 
 func newSim(db *tables.DB, seed uint64) *sim {
@@ -268,6 +279,7 @@ func (s *sim) apply(command *pb.Command) *pb.Result {
 	if s.machine.header.LoggedMs == s.nowMs && s.oneIn(8) {
 		entry.LoggedMs = s.Uint64N(s.nowMs + 1)
 	}
+	s.stampNewer(entry)
 	entry.Command, _ = command.MarshalVT()
 	data, _ := entry.MarshalVT()
 	s.log = append(s.log, logged{entry: data, command: command})

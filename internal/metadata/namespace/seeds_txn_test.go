@@ -101,6 +101,9 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 	}
 	full := s.overfillsJobs(t, commit)
 	gate, result := s.foreseeGate(commit, t.held), s.apply(command)
+	if s.turnedBack(commit, result) {
+		return result
+	}
 	inside := s.machine.leases.open[t.lease].GetTransaction()
 	if full && inside.GetFailure() == nil {
 		s.reached["jobs full"] = true
@@ -130,6 +133,8 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 	case !p.spill && (job && !(s.mayBeLarge(commit) && mayBeJob(commit.Changes)) || p.faults.certain()):
 		breakf("got %v and jobs %v, want one of %v", result, inside.Jobs, p.faults)
 	}
+	s.checkAsked(command, p.edits)
+	s.keepForUndo(t)
 	s.noteWrite(t, commit, p)
 	t.sources = slices.Clone(inside.GetPinned())
 	if job && !p.spill && commit.Awaited {
@@ -193,7 +198,7 @@ func (s *sim) judgeCommitTransaction(command *pb.Command) *pb.Result {
 		return result
 	}
 	overtaken := t.kind == pb.Transaction_KIND_SPILL && s.overtaken(t)
-	if s.pieceWork == pieceWork && !t.busy && !t.mayWait && !overtaken {
+	if s.pieceWork == pieceWork && !t.busy && !t.mayWait && !overtaken && !s.mayAwaitStores(t, commit) && !s.mayDoubtCopy(t) {
 		breakf("a small transaction has to wait")
 	}
 	t.waiting, t.hopedMs = command, s.nowMs
@@ -205,6 +210,7 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 	options := commit.Options
 	early, decided := s.decidedEarly(options, t.spelled())
 	want, got, spill := s.resolve(t, commit.OnConflict), endingOf(result), t.kind == pb.Transaction_KIND_SPILL
+	waited := t.waiting
 	t.waiting, t.usedMs = nil, s.nowMs
 	switch {
 	case decided:
@@ -214,6 +220,10 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 		}
 	case got.code == errs.Unavailable && t.mayWait && s.nowMs > t.hopedMs+mendPatienceMs:
 		if s.reached["staged commit gave up mending"] = true; !spill {
+			return
+		}
+	case s.refusedByNewer(t, waited, commit, result):
+		if !spill {
 			return
 		}
 	case spill:
