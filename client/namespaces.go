@@ -155,23 +155,32 @@ func (c *Client) UpdateNamespace(ctx context.Context, name string, settings Sett
 
 // DeleteNamespace deletes a namespace with all its versions. One that has snapshots or open transactions is refused.
 func (c *Client) DeleteNamespace(ctx context.Context, name string) error {
+	return c.deleteNamed(ctx, name, false)
+}
+
+// DeleteEmptyNamespace is DeleteNamespace, but is a Conflict if the newest version has a file.
+func (c *Client) DeleteEmptyNamespace(ctx context.Context, name string) error {
+	return c.deleteNamed(ctx, name, true)
+}
+
+func (c *Client) deleteNamed(ctx context.Context, name string, ifEmpty bool) error {
 	// By its ID, so that a late retry cannot delete a successor of the same name.
 	id, err := c.namespaceID(ctx, name)
 	if Code(err) == NotFound {
 		// An earlier deletion may not have reached every replica, which only a deletion looks at. No namespace has this ID.
-		if again := c.deleteNamespace(ctx, name, math.MaxUint32); Code(again) != Denied {
+		if again := c.deleteNamespace(ctx, name, math.MaxUint32, ifEmpty); Code(again) != Denied {
 			return cmp.Or(again, err)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return c.deleteNamespace(ctx, name, id)
+	return c.deleteNamespace(ctx, name, id, ifEmpty)
 }
 
-func (c *Client) deleteNamespace(ctx context.Context, name string, id uint64) error {
+func (c *Client) deleteNamespace(ctx context.Context, name string, id uint64, ifEmpty bool) error {
 	defer c.clocks.forget(name)
-	return c.change(ctx, "DeleteNamespace", &varvepb.DeleteNamespaceRequest{Name: name, Id: id}, &varvepb.DeleteNamespaceResponse{},
+	return c.change(ctx, "DeleteNamespace", &varvepb.DeleteNamespaceRequest{Name: name, Id: id, IfEmpty: ifEmpty}, &varvepb.DeleteNamespaceResponse{},
 		"delete it again, unless its name has a new owner: once it is gone everywhere, it is not found")
 }
 

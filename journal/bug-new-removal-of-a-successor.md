@@ -10,3 +10,7 @@ So it was without the flag, if the name changed hands after `ns rm` had looked a
 **Tests.** `TestARemovalThatGivesANamespacesIDSparesItsSuccessor`, `TestARemovalSparesTheSuccessorOfTheNamespaceThatItLookedAt`, `TestASuccessorIsNotMadePublic…`.
 
 **Cost.** A `SetPublic` that gives an ID asks the root once more.
+
+**Files that came after its look.** Without `--yes`, `ns rm` asks only if it finds files. If it found an empty namespace, or none, it went on to delete whatever was there by then, files and all.
+It now deletes only an empty one, which the namespace's log decides (`if_empty`, as for S3), and is else a `conflict`. The Go client has `DeleteEmptyNamespace` for that. `TestARemovalThatHasNotAskedDeletesNoFile` failed without it.
+A file that is both written and deleted between the look and the deletion still goes unasked, with its version.

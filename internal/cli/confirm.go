@@ -42,23 +42,24 @@ func (a *app) confirm(ctx context.Context, warning string) error {
 	}
 }
 
-func (a *app) confirmRemoval(ctx context.Context, c *client.Client, name string) error {
+// confirmRemoval reports whether the user has agreed to lose files. Some may come after it has found none to ask about.
+func (a *app) confirmRemoval(ctx context.Context, c *client.Client, name string) (agreed bool, _ error) {
 	if a.yes {
-		return nil
+		return true, nil
 	}
 	switch ns, err := c.GetNamespace(ctx, name); {
 	case errs.Is(err, errs.NotFound):
-		return nil // An earlier deletion may have to be finished.
+		return false, nil // An earlier deletion may have to be finished.
 	case err != nil:
-		return err
+		return false, err
 	case ns.Snapshots > 0 || ns.Transactions > 0:
 		// There is no point in asking about what would be refused.
-		return errs.New(errs.Conflict, "%s has %s and %s, which must be removed first", name, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
+		return false, errs.New(errs.Conflict, "%s has %s and %s, which must be removed first", name, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
 	case ns.Files > 0 || ns.HistoricalBytes > 0:
-		return a.confirm(ctx, fmt.Sprintf("this deletes %s for good: %s (%s), and %s more in older versions",
+		return true, a.confirm(ctx, fmt.Sprintf("this deletes %s for good: %s (%s), and %s more in older versions",
 			name, count(ns.Files, "file"), formatBytes(ns.Bytes), formatBytes(ns.HistoricalBytes)))
 	}
-	return nil
+	return false, nil
 }
 
 func (a *app) confirmRetention(ctx context.Context, c *client.Client, name string, asked client.Settings) error {

@@ -146,10 +146,15 @@ func (a *app) showNamespace(ctx context.Context, c *client.Client, args []string
 }
 
 func (a *app) removeNamespace(ctx context.Context, c *client.Client, args []string) error {
-	if err := a.confirmRemoval(ctx, c, args[0]); err != nil {
+	agreed, err := a.confirmRemoval(ctx, c, args[0])
+	if err != nil {
 		return err
 	}
-	if err := c.DeleteNamespace(ctx, args[0]); err != nil {
+	remove := c.DeleteEmptyNamespace
+	if agreed {
+		remove = c.DeleteNamespace
+	}
+	if err := remove(ctx, args[0]); err != nil {
 		return err
 	}
 	return a.print(map[string]string{"deleted": args[0]}, func(p page) { p.line("deleted %s%s", client.Scheme, args[0]) })

@@ -61,3 +61,28 @@ func TestASuccessorIsNotMadePublicInPlaceOfTheNamespaceThatWasMeant(t *testing.T
 		t.Fatal("its own ID does not make it public")
 	}
 }
+
+// Its first look found nothing to ask about, and files came after that.
+func TestARemovalThatHasNotAskedDeletesNoFile(t *testing.T) {
+	for name, absent := range map[string]bool{"empty": false, "absent": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t)
+			if absent {
+				must(t, s.client.DeleteNamespace(t.Context(), "tiles"))
+			}
+			var looks atomic.Int32
+			s.meddled(func(route string) {
+				if route != "GetNamespace" || looks.Add(1) != 2 {
+					return
+				}
+				if absent {
+					if _, err := s.client.CreateNamespace(t.Context(), "tiles", client.CreateOptions{}); err != nil {
+						t.Error(err)
+					}
+				}
+				s.put("a", "new")
+			}).want(3, "ns", "rm", "tiles")
+			s.holds("varve://tiles/", "a=new")
+		})
+	}
+}
