@@ -40,7 +40,11 @@ A rollback, or a copy from `~N`, takes one more round, and such a copy joins no 
   That costs an overtaken rollback from `~N` a reading of its whole folder, and a refusal if any file of that is damaged.
 - A write to a branch never ended if that reading outlasted an attempt while the head moved, since each attempt began its own. They now share the first's.
 
-The seeded model does not draw the new fields.
+**A false `damaged`.** The second question is about more than the write names, and a damaged file among the rest had it refused as `damaged`, which no client tries again: a copy from `~2` beside a rotten newest version,
+or a rollback on a branch beside a rotten file that it left alone. That is now `unavailable`, and the next attempt's first question gives the true answer. While every attempt is overtaken it stays so.
+`TestAnOvertakenWriteIsNotCalledDamagedForAFileThatItNeverNamed` failed without that. It costs a write that does name the file one more attempt.
+
+`TestRandomHistoriesWithTheFieldsOfFormat3` in `namespace` draws the new fields, and checks that nothing is put back about which the stores were not asked.
 
 ## Still open
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -74,6 +75,10 @@ func (p *Publish) sendOvertaken(piece *pb.Commit, r *request, refused *pb.Result
 	}
 	if _, err := p.confirmAs(r, sources, asked, true); err != nil {
 		return nil, err
+	}
+	// It may never name that file. If it does, its next attempt is told so.
+	if p.unconfirmed.GetCode() == errs.Damaged {
+		p.unconfirmed = errs.New(errs.Unavailable, "another write has overtaken it, and it may have come to name a damaged file: %s", p.unconfirmed.Message)
 	}
 	piece.AskedHead, piece.AskedStamp, piece.Unconfirmed = nil, nil, p.unconfirmed
 	return p.send(piece, r)
