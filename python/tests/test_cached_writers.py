@@ -172,3 +172,24 @@ def test_a_change_of_several_files_is_published_if_it_ends_well(client, ns, kind
     with pytest.raises(ZeroDivisionError):
         change(b"half", 0)
     assert client.read(f"{ns}/a") == b"10"
+
+
+@pytest.mark.parametrize("fails", [False, True])
+@pytest.mark.parametrize(
+    ("several", "mode", "written"),
+    [(False, "r+b", b"10"), (True, "r+b", b"10"), (True, "wb", b"1"), (True, "ab", b"001"), (True, "w", b"1")],
+)
+def test_a_write_in_a_transaction_ends_as_that_does(client, ns, tmp_path, several, mode, written, fails):
+    client.put(f"{ns}/a", b"00")
+    opened = fsspec.open_files([f"simplecache::varve://{ns}/a"], mode, simplecache={"cache_storage": str(tmp_path)})
+    cache, data = opened.fs, b"1" if "b" in mode else "1"
+    with suppress(ZeroDivisionError), cache.transaction:
+        if several:
+            with opened as files:
+                files[0].write(data)
+        else:
+            write(cache, f"{ns}/a", mode, data)
+        assert (cache.cat(f"{ns}/a"), client.read(f"{ns}/a")) == (written, b"00")
+        if fails:
+            raise ZeroDivisionError
+    assert cache.cat(f"{ns}/a") == client.read(f"{ns}/a") == (b"00" if fails else written)

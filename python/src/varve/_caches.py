@@ -69,6 +69,8 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
     if "w" not in mode:
         notes.base, notes.new = _digest_local(local), "x" in mode
     file._varve, _files[local] = notes, file
+    if "r" in mode and not file.autocommit:  # fsspec takes the mode r+ for a reader's, and leaves it out of the transaction.
+        fs.transaction.files.append(file)
 
 
 def _name_beside(copy: str) -> str:
@@ -142,11 +144,20 @@ def _commit(file: Any) -> None:
 def _open_many(cache: Any, files: Any, **options: Any) -> Any:
     if "r" in files.mode and "+" in files.mode and _is_for_varve(cache):  # It would change its copies, and never upload them.
         return [cache._open(file.path, files.mode, **options) for file in files]
+    if "r" not in files.mode and cache._intrans and cache.transaction_type is WriteCachedTransaction and _is_for_varve(cache):
+        # It would upload them whatever became of its transaction.
+        opened = [cache._open(file.path, files.mode, **options) for file in files]
+        cache.transaction.files.extend(opened)
+        return opened
     return _open_many_plainly(cache, files, **options)
 
 
 def _commit_many(cache: Any, files: Any) -> None:
     """One that was closed early has been published. To upload it again would undo what others have written since."""
+    if files and hasattr(files[0], "_varve") and not files[0].autocommit:  # They are the transaction's to upload.
+        for file in files:
+            file.close()
+        return
     _commit_many_plainly(cache, [file for file in files if not hasattr(file, "_varve") or file.fn != file._varve.copy])
 
 
