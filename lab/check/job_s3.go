@@ -10,7 +10,9 @@ import (
 // latchPath is what S3's jobs compete for. No content is put there twice, so there an ETag stands for one version.
 const latchPath = "latch"
 
-func (j *job) anyS3Door() Door { return s3Door{j.anyGateway().(rawDoor), j.run.config.Credentials} }
+func (j *job) anyS3Door() Door {
+	return s3Door{j.anyGateway().(rawDoor), j.run.config.Credentials, j.NamespaceID}
+}
 
 // runS3 does through the S3 door what it can, among the other jobs' files. Each commit has to sign its version. A put does so by its
 // content type, but where versions expire only a ledger lasts, and a deletion cannot sign at all: those go into transactions.

@@ -25,6 +25,7 @@ import (
 type s3Door struct {
 	rawDoor
 	credentials client.Config
+	namespaceID uint64
 }
 
 func bucketOf(namespace, ref string) string {
@@ -59,7 +60,7 @@ func (d s3Door) write(ctx context.Context, namespace string, w *Write, _ *varvep
 	if reply.Code == "NoSuchKey" {
 		err = &client.Error{Code: client.Conflict, Message: reply.Message} // That is how If-Match fails on nothing.
 	}
-	call.Version = reply.version()
+	call.Version = reply.version(d.namespaceID)
 	return err
 }
 
@@ -102,7 +103,7 @@ func (d s3Door) read(ctx context.Context, file client.Address, call *Call) error
 	if err != nil {
 		return err
 	}
-	found, etag := File{file.Path, reply.version(), int64(len(reply.body))}, reply.header.Get("Etag")
+	found, etag := File{file.Path, reply.version(d.namespaceID), int64(len(reply.body))}, reply.header.Get("Etag")
 	if _, size, partial := strings.Cut(reply.header.Get("Content-Range"), "/"); partial {
 		found.Size, _ = strconv.ParseInt(size, 10, 64)
 	} else if !strings.Contains(etag, "-") && etag != fmt.Sprintf(`"%x"`, md5.Sum(reply.body)) {
@@ -147,9 +148,10 @@ type s3Reply struct {
 	}
 }
 
-// version and at read a header that is missing as 0, which no model agrees with outside a transaction.
-func (r s3Reply) version() uint64 {
-	ref, _, _ := strings.Cut(r.header.Get("X-Amz-Version-Id"), "_")
+// version and at read a header that is missing as 0, which no model agrees with outside a transaction. So it is with a version ID
+// that is bound to anything but the namespace's own ID.
+func (r s3Reply) version(namespaceID uint64) uint64 {
+	ref := strings.TrimSuffix(r.header.Get("X-Amz-Version-Id"), fmt.Sprint("_", namespaceID))
 	version, _ := strconv.ParseUint(strings.TrimPrefix(ref, "v"), 10, 64)
 	return version
 }
