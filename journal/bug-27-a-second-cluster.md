@@ -31,3 +31,5 @@ The cost: the file has 3.8 KB, not 0.6. Tests: `TestAClientWithItsClustersCertif
 **The files of `varve config` and `varve dev`** are the cluster's too, since they are what is handed on, by `key create --write-config` among others. Only `varve config --access-key` without `--cluster-id`, which asks no node, still writes the token's.
 The cost: a script that founds a cluster of its own must not use the file of an earlier `varve dev`, as the promise check did; and `varve config` does not write over an older file, so remove that first.
 Test: `TestTheAuthorityThatIsWrittenForOneClusterAcceptsNoOther…`.
+
+A file that holds the `ca.pem` of two clusters of one token serves curl and Python for the first only, since OpenSSL tries one of two authorities that have the same name and key. They refuse the second. Go takes both.

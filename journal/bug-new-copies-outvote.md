@@ -21,3 +21,11 @@ takes the mark off. `TestRowsThatGoWrongWhileALearnerWaitsCountAsACopy` failed w
 and to spare the minority would leave two sets of answers. Builds of one data format must apply entries alike, and those of two do not serve together.
 
 What is read meanwhile is [another bug](bug-new-disputed-rows-are-read.md).
+
+## Still open
+
+`copy-ends-a-dispute`. The right replica's crash, or a cut, cannot be told from an operator who stops it. At the next checkpoint the two find nobody who differs, and their doubt ends. Their rows are then served,
+`status` no longer says `REPLICAS_DIFFER`, and if the third stays away it is replaced from them. `TestWrongRowsAndTheirCopyStayInDoubtWhileTheRightReplicaIsAway` is expected to fail.
+
+No fix has been tried. One would end a dispute only on a majority that is proven, which the two are once the third has been removed, and would have a read count a replica and its copy as one.
+The namespace would then be unreadable until the third returned or an operator removed its node.
