@@ -27,5 +27,5 @@ What is read meanwhile is [another bug](bug-new-disputed-rows-are-read.md).
 `copy-ends-a-dispute`. The right replica's crash, or a cut, cannot be told from an operator who stops it. At the next checkpoint the two find nobody who differs, and their doubt ends. Their rows are then served,
 `status` no longer says `REPLICAS_DIFFER`, and if the third stays away it is replaced from them. `TestWrongRowsAndTheirCopyStayInDoubtWhileTheRightReplicaIsAway` is expected to fail.
 
-No fix has been tried. One would end a dispute only on a majority that is proven, which the two are once the third has been removed, and would have a read count a replica and its copy as one.
-The namespace would then be unreadable until the third returned or an operator removed its node.
+A fix would end a dispute only on a majority that is proven, which the two are once the third has been removed, and would have a read count a replica and its copy as one.
+The namespace would then be unreadable until the third returned or an operator removed its node. The first half passed the tests of copies and disputes, once the operator's step in one was a removal. It was not kept, since reads stayed wrong and no whole cluster was tried.
