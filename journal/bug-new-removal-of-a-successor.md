@@ -5,8 +5,8 @@ So it was without the flag, if the name changed hands after `ns rm` had looked a
 
 **Cause.** The client took "not found" for a deletion that had stopped half way, and looked the name up in the directory, which gave it the successor's ID. `DeleteNamespace` and `SetPublic` ignored the header that says which namespace is meant.
 
-**Fix.** Both heed it, and answer `not_found`. A deletion then goes by that ID to its end. `SetPublic` checks just before it asks the root, so the name could still change hands between the two.
+**Fix.** Both heed it, and answer `not_found`. A deletion then goes by that ID to its end. `SetPublic`'s check was not atomic, and [now is](bug-new-rights-in-a-successor.md).
 
 **Tests.** `TestARemovalThatGivesANamespacesIDSparesItsSuccessor`, `TestARemovalSparesTheSuccessorOfTheNamespaceThatItLookedAt`, `TestASuccessorIsNotMadePublic…`.
 
-**Cost.** A `SetPublic` that gives an ID asks the root once more.
+**Cost.** None.

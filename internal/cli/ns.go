@@ -54,7 +54,8 @@ func (a *app) nsCreateCommand() *cobra.Command {
 				return err
 			}
 			if ns.Public = public; public {
-				if err := c.SetPublic(ctx, ns.Name, true); err != nil {
+				created := client.WithSameNamespaces(ctx, fmt.Sprint(ns.Name, "=", ns.ID))
+				if err := c.SetPublic(created, ns.Name, true); err != nil {
 					return partly(err, "the namespace was created, but may not be public")
 				}
 			}

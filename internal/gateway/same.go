@@ -6,7 +6,9 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 type sameKey struct{}
@@ -58,16 +60,19 @@ func (g *Gateway) keepTo(ctx context.Context, ns *clusterpb.Namespace) (_ *clust
 	return ns, nil
 }
 
-// CheckMeant is for an order about a namespace that only the root hears. It fails if the caller means an earlier one of the name.
-func (g *Gateway) CheckMeant(ctx context.Context, name string) error {
-	if same := sameOf(ctx); same == nil || same.IDs[name] == 0 {
-		return nil
+// CheckMeant is for an order about rights, which only the root hears. It fails if the caller means other namespaces than a fresh map has under their names.
+func CheckMeant(ctx context.Context, m *cluster.Map, grants ...*varvepb.Grant) error {
+	same := sameOf(ctx)
+	for _, grant := range grants {
+		switch name := grant.GetNamespace(); {
+		case same == nil || same.IDs[name] == 0:
+		case m.Namespace(name) == nil:
+			return errs.New(errs.NotFound, "there is no namespace %.80q", name)
+		case !same.given(m.Namespace(name)):
+			return errSucceeded(name)
+		}
 	}
-	ns, err := g.lookupFresh(ctx, name)
-	if err == nil {
-		_, err = g.keepTo(ctx, ns)
-	}
-	return err
+	return nil
 }
 
 func errSucceeded(name string) error {

@@ -1220,7 +1220,9 @@ type Command struct {
 	//	*Command_RemoveNode
 	//	*Command_ChangeReplicas
 	//	*Command_PutKey
-	Op            isCommand_Op `protobuf_oneof:"op"`
+	Op isCommand_Op `protobuf_oneof:"op"`
+	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
+	SeenEpoch     uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1325,13 @@ func (x *Command) GetPutKey() *Key {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
 }
 
 type isCommand_Op interface {
@@ -2106,7 +2115,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10root_replica_set\x18\a \x01(\v2\x19.varve.cluster.ReplicaSetR\x0erootReplicaSet\x12&\n" +
 	"\x04keys\x18\f \x03(\v2\x12.varve.cluster.KeyR\x04keys\x12)\n" +
 	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\x12%\n" +
-	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\"\xc8\x03\n" +
+	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\"\xe8\x03\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -2116,7 +2125,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vremove_node\x18\x10 \x01(\v2\x19.varve.cluster.RemoveNodeH\x00R\n" +
 	"removeNode\x12G\n" +
 	"\x0echangeReplicas\x18\x05 \x01(\v2\x1d.varve.cluster.ChangeReplicasH\x00R\x0echangeReplicas\x12-\n" +
-	"\aput_key\x18\f \x01(\v2\x12.varve.cluster.KeyH\x00R\x06putKeyB\x04\n" +
+	"\aput_key\x18\f \x01(\v2\x12.varve.cluster.KeyH\x00R\x06putKey\x12\x1e\n" +
+	"\n" +
+	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpochB\x04\n" +
 	"\x02op\"}\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.varve.cluster.NodeR\x04node\x12\x1d\n" +

@@ -354,6 +354,7 @@ func (m *Command) CloneVT() *Command {
 		return (*Command)(nil)
 	}
 	r := new(Command)
+	r.SeenEpoch = m.SeenEpoch
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isCommand_Op }).CloneVT()
 	}
@@ -1725,6 +1726,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SeenEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenEpoch))
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xb0
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2859,6 +2867,9 @@ func (m *Command) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Op.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.SeenEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6053,6 +6064,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_RemoveNode{RemoveNode: v}
 			}
 			iNdEx = postIndex
+		case 390:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenEpoch", wireType)
+			}
+			m.SeenEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeenEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

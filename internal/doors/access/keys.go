@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -41,7 +42,10 @@ func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*va
 		if earlier != nil && (earlier.Name != made.Name || earlier.Revoked) {
 			return nil, errs.New(errs.Conflict, "the nonce has made another key, or one that has since been revoked")
 		}
-		return cmp.Or(earlier, made), nil
+		if earlier != nil {
+			return earlier, nil
+		}
+		return made, gateway.CheckMeant(ctx, m, r.Grants...)
 	})
 	if err == nil {
 		key.SecretKey = g.Secret(key.AccessKey)
@@ -56,7 +60,7 @@ func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*va
 		if err != nil {
 			return nil, err
 		}
-		return cluster.Granted(key, r.Grants...), nil
+		return cluster.Granted(key, r.Grants...), gateway.CheckMeant(ctx, m, r.Grants...)
 	})
 }
 
@@ -116,18 +120,19 @@ func (g *Guard) SetPublic(ctx context.Context, r *varvepb.SetPublicRequest) (*va
 		if m.Namespace(r.Namespace) == nil {
 			return nil, cmp.Or(names.CheckNamespace(r.Namespace), error(errs.New(errs.NotFound, "there is no namespace %.80q", r.Namespace)))
 		}
-		return cluster.Granted(m.Key(cluster.Anonymous), grant), nil
+		return cluster.Granted(m.Key(cluster.Anonymous), grant), gateway.CheckMeant(ctx, m, grant)
 	})
 	return &varvepb.SetPublicResponse{}, err
 }
 
 // ListKeys reads the root's keys.
 func (g *Guard) ListKeys(ctx context.Context, _ *varvepb.ListKeysRequest) (*varvepb.ListKeysResponse, error) {
-	if err := g.refresh(ctx); err != nil {
+	m, err := g.refresh(ctx)
+	if err != nil {
 		return nil, err
 	}
 	list := &varvepb.ListKeysResponse{}
-	for _, key := range g.maps.Map().Keys() {
+	for _, key := range m.Keys() {
 		if !key.Revoked && key.AccessKey != cluster.Anonymous {
 			list.Keys = append(list.Keys, g.describe(key))
 		}
@@ -145,10 +150,10 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 	var refused *clusterpb.Key
 	var refusal error
 	for range maxRaces {
-		if err := g.refresh(ctx); err != nil {
+		m, err := g.refresh(ctx)
+		if err != nil {
 			return nil, meta.Doubt(refused != nil).Explain(err)
 		}
-		m := g.maps.Map()
 		key, err := want(m)
 		switch {
 		case err != nil:
@@ -158,26 +163,30 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 		case proto.Equal(key, refused):
 			return nil, refusal
 		}
-		if err := m.CheckUnchanged(key.Epoch, seenEpoch); err != nil {
+		if err := m.CheckUnchanged(max(key.Epoch, m.DeletedAt(key)), seenEpoch); err != nil {
 			return nil, err
 		}
-		_, err = g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}})
+		_, err = g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}, SeenEpoch: m.Epoch()})
 		if err == nil && key.Revoked && !g.maps.Map().Key(key.AccessKey).GetRevoked() {
 			return nil, errs.New(errs.Unknown, "the key is revoked, but this gateway has lost the root before it could tell the others; it is safe to ask again")
 		}
 		if !errs.Is(err, errs.Conflict) {
 			return g.describe(key), err
 		}
-		refused, refusal = key, err
+		if !errs.From(err, "").StaleRequest {
+			refused, refusal = key, err
+		}
 	}
 	return nil, errs.New(errs.Unknown, "the key is being changed by too many at once; it is safe to ask again")
 }
 
-func (g *Guard) refresh(ctx context.Context) error {
+// refresh takes the map before it checks the caller's right, so that the map has no successor of the namespace in which that held.
+func (g *Guard) refresh(ctx context.Context) (*cluster.Map, error) {
 	if _, err := g.root.Refresh(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	return meta.Permitted(ctx)
+	m := g.maps.Map()
+	return m, meta.Permitted(ctx)
 }
 
 func (g *Guard) describe(key *clusterpb.Key) *varvepb.Key {

@@ -23,12 +23,6 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		}
 		return key, err
 	}
-	setPublic := func(ctx context.Context, r *varvepb.SetPublicRequest) (*varvepb.SetPublicResponse, error) {
-		if err := g.CheckMeant(ctx, r.Namespace); err != nil {
-			return nil, err
-		}
-		return d.guard.SetPublic(ctx, r)
-	}
 	return map[string]endpoint{
 		"Status":     method(f.Status, operator),
 		"ListNodes":  method(f.ListNodes, operator),
@@ -44,7 +38,7 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),
 		"UpdateNamespace": method(g.UpdateNamespace, named[*varvepb.UpdateNamespaceRequest](access.Admin)),
 		"DeleteNamespace": method(g.DeleteNamespace, named[*varvepb.DeleteNamespaceRequest](access.Admin)),
-		"SetPublic":       method(setPublic, owner),
+		"SetPublic":       method(d.guard.SetPublic, owner),
 		"DeleteSnapshot":  method(g.DeleteSnapshot, owner),
 		"Audit":           method(g.Audit, owner),
 

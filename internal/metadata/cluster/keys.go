@@ -109,8 +109,23 @@ func (m *Map) withoutGrants(namespace string) (changed []*clusterpb.Key) {
 	return changed
 }
 
-// putKey is a compare-and-swap, so that a command which comes late cannot give back a right that was taken since.
-func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key) *errs.Error {
+// DeletedAt returns an epoch after which no namespace has been deleted that had a name in which the key has a right.
+func (m *Map) DeletedAt(key *clusterpb.Key) uint64 {
+	if len(key.Grants) == 0 {
+		return 0
+	}
+	epoch := m.archivedEpoch // The archive cannot be searched by name.
+	for _, ns := range m.namespaces {
+		if _, found := findGrant(key.Grants, ns.Name); found && ns.Tombstone != nil {
+			epoch = max(epoch, ns.Epoch)
+		}
+	}
+	return epoch
+}
+
+// putKey is a compare-and-swap, so that a command which comes late cannot give back a right that was taken since,
+// nor give one in the successor of the namespace that its sender saw.
+func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key, seenEpoch uint64) *errs.Error {
 	if err := CheckKey(key); err != nil {
 		return errs.From(err, errs.Invalid)
 	}
@@ -118,6 +133,10 @@ func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key) *errs.Error {
 	switch holder := m.state.KeyNamed(key.Name); {
 	case old.GetEpoch() != key.Epoch || old.GetRevoked():
 		return errs.New(errs.Conflict, "key %s has been changed meanwhile", key.Name)
+	case seenEpoch != 0 && m.state.DeletedAt(key) > seenEpoch:
+		err := errs.New(errs.Conflict, "a namespace in which key %s was to have a right has been deleted meanwhile", key.Name)
+		err.StaleRequest = true
+		return err
 	case holder != nil && holder != old:
 		return errs.New(errs.Conflict, "key %s exists already", key.Name)
 	case old.GetAdmin() && !key.Admin && !slices.ContainsFunc(m.state.keys, func(k *clusterpb.Key) bool { return k.Admin && k != old }):

@@ -110,7 +110,7 @@ func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*cluster
 	case *clusterpb.Command_DeleteNamespace:
 		return nil, m.deleteNamespace(batch, op.DeleteNamespace)
 	case *clusterpb.Command_PutKey:
-		return nil, m.putKey(batch, op.PutKey)
+		return nil, m.putKey(batch, op.PutKey, command.SeenEpoch)
 	case *clusterpb.Command_ChangeReplicas:
 		m.changeReplicas(batch, op.ChangeReplicas)
 		return nil, nil
