@@ -67,8 +67,11 @@ func (u *surge) abandon(path string) error {
 	return err
 }
 
+// jobsTooMany is how many jobs must meet refusals: the 48 that may be in flight, and twice the tenth of a second's commits that makes a line long.
+func jobsTooMany(commitsPerSecond float64) int { return 48 + 2*int(commitsPerSecond/10) }
+
 // The brief's third failure, to scale: the cap is 64 MiB, and the gateway lets a queue stand for 2 ms where it would for 30.
-// Even so, a line is long only once a tenth of a second's commits wait in it. So the 300 jobs are joined by more, until they are too many for this machine.
+// 300 jobs are then too many at up to 1,260 commits a second. A faster machine gets more, as its speed calls for, and never for want of refusals.
 func TestAHotNamespaceIsRefusedEarlyAndSlowsOnlyItself(t *testing.T) {
 	const limit = 64 * mib
 	s := scene.New(t, 4, client.Settings{MaxStagedBytes: limit}, "--queue-delay", "2ms")
@@ -100,16 +103,20 @@ func TestAHotNamespaceIsRefusedEarlyAndSlowsOnlyItself(t *testing.T) {
 			return unless(reached(), "%d commits so far, %v refused for the queue and %v for staging", u.committed.Load(), refusals(s, "commit_queue"), refusals(s, "staging"))
 		})
 	}
-	waves, lastWave := 1, time.Now()
+	jobs, counted, countedAt := 300, uint64(0), time.Now()
 	await("refusals of both kinds", func() bool {
-		queued := refusals(s, "commit_queue")
-		if queued <= 100 && waves < 10 && time.Since(lastWave) > 5*time.Second {
-			folder := fmt.Sprint("wave", waves, "/")
-			u.run(ctx, t, 300, func(path string) error { return u.commit(folder + path) })
-			waves, lastWave = waves+1, time.Now()
+		if took := time.Since(countedAt); took > time.Second {
+			committed := u.committed.Load()
+			if more := jobsTooMany(float64(committed-counted)/took.Seconds()) - jobs; more > 0 {
+				folder := fmt.Sprint("after", jobs, "/")
+				u.run(ctx, t, more, func(path string) error { return u.commit(folder + path) })
+				jobs += more
+			}
+			counted, countedAt = committed, time.Now()
 		}
-		return queued > 100 && refusals(s, "staging") > 8
+		return refusals(s, "commit_queue") > 100 && refusals(s, "staging") > 8
 	})
+	t.Logf("%d jobs were too many", jobs)
 	before := u.committed.Load()
 	await("commits to go on beside the full staging", func() bool { return u.committed.Load() > before+1000 })
 	stop()
