@@ -5,4 +5,4 @@ They were found by holding each line of [the limits](../docs/limits.md) against 
 **restarted-in-an-outage (P37).** A replica that restarts while its group has no majority serves no snapshot until the majority is back. A restart cannot be told from a disk that has gone back,
 and such a disk may have a snapshot whose removal was acknowledged. To serve it would break P11 and P28, so the right answer wins. `TestAReplicaThatRestartsInAnOutageGivesNoWrongAnswerOfASnapshot` in `internal/node`.
 
-**presigned-by-the-clock (P52, P72)** is [fixed for one wrong clock](bug-new-clock-behind.md), and **one-key-takes-all (P81)** [for holds and transactions](bug-new-shares-of-keys.md).
+**presigned-by-the-clock (P52, P72)** is [fixed for one wrong clock](bug-new-clock-behind.md), and **one-key-takes-all (P81)** [for all but a lone job](bug-new-shares-of-keys.md).

@@ -10,8 +10,7 @@
 
 **Cost.** A stream that has over half of the cap may be told `full` for the spare of gateways that have just stopped writing. Only the code of a refusal changes, which no row keeps.
 
-**Still open (just-under-the-cap).** An upload of known size that fits the limit, but not beside the shared leases, is told `overloaded`, and each try keeps one of those open. The same goes for a stream while they hold over half.
-To say `full` would also fail uploads that fit once other gateways stop. `TestAnUploadJustUnderTheCapSucceedsOrIsNotToldToTryAgain` is expected to fail.
+An upload of known size had [a like bug](bug-new-just-under-the-cap.md).
 
 **Attacked: one case was missed, and is fixed.** A stream of over 1,000 files spills pieces as it goes. Their bytes were left out of what it needs, so it was still told `overloaded` at every try.
 They now count (`TestAStreamOfManyFilesThatOutgrowsTheCapIsNotToldToTryAgain`).

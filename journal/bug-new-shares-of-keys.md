@@ -11,7 +11,19 @@
 **Cost.** A new field in entries and rows, `holder`. An entry that lacks it, being of format 2.10 or of a cluster without keys, applies as before. A key that is alone gets 7,168 holds, not 8,192, or 12,544 transactions, not 14,336.
 With over 7,168 open, each `Begin` goes through them in memory.
 
-**Open.** A key that may write can take all but a thirty-second of the staging room, so that others can make only small writes. The cap is also the size of the largest transaction. A share of it would refuse a lone job that fits today,
-and room that is staged cannot be taken back without ending its transaction. No code was tried. That is the README's `one-key-takes-all`, which `TestOneKeysStagingLeavesRoomForSmallWrites` shows.
-
 **Attacked.** It held, by reading: the count does not depend on order, and an entry without a holder meets the old bounds exactly. A branch is refused at its key's share but does not count in it; branches have a bound of their own.
+
+## Staging room
+
+**How it showed (one-key-takes-all).** One key's transactions or uploads took all but a thirty-second of the staging room, and other keys were refused every large upload (P81).
+
+**Fix.** A job is a transaction, or an upload outside of one. A key that has room in more than one job leaves a sixteenth of what the others have left it, which by default is 960 MiB. A lone job has the whole cap, as before.
+At the share the youngest transaction is told `full`, as at the cap, and a reservation always holds. Near the share a write to a transaction takes a lease of its own, since the shared lease is no key's.
+
+**Tests.** `TestOneKeysStagingLeavesRoomForSmallWrites`, and `internal/gateway/staging_shares_test.go`.
+
+**Cost.** New fields: `shares_staging` in entries, `holder` in leases. An entry without the first applies as before. One key's several jobs get 14.06 GiB of the default cap, not 15.
+Once seven eighths of the cap are taken, a small write to a transaction takes two more entries.
+
+**Open (one-job-takes-all).** A single job can still take it all. It cannot be known that a second key will come. To make room for it then would take back a reservation (P82), end a live transaction (P7), or pass the cap (P53).
+To keep room in advance is only a lower cap, which the owner can set, and at which a job that fits today fails. `TestALoneJobMayHaveAllTheRoom` shows it.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -64,12 +63,8 @@ func TestAnUploadOfUnknownSizeWaitsForRoomThatOthersHold(t *testing.T) {
 }
 
 // Its own tries keep the gateway's shared lease open, and that has the last of the room as spare.
-func TestAnUploadJustUnderTheCapSucceedsOrIsNotToldToTryAgain(t *testing.T) {
+func TestAnUploadJustUnderTheCapSucceeds(t *testing.T) {
 	t.Parallel()
 	r := newSmallCapRig(t)
-	err := r.write("", 30*mib-100<<10)
-	if err != nil && !errs.Is(err, errs.Overloaded) {
-		r.wantCode("just under the cap", err, errs.Full)
-	}
-	knownbug.Expect(t, "just-under-the-cap", errs.Is(err, errs.Overloaded), "an upload is told to try again in a namespace where nothing else is staged")
+	must(t, r.write("", 30*mib-100<<10))
 }

@@ -75,7 +75,8 @@ func (u *upload) takeBudget() error {
 	if u.leftBytes != unbounded {
 		bytes = uint64(u.leftBytes)
 	}
-	own, err := u.g.leases.Open(u.ns, u.to.Transaction, bytes)
+	whose := leases.Upload{Transaction: u.to.Transaction, Holder: u.flow.Key, Small: u.small && u.nearKeysShare()}
+	own, err := u.g.leases.Open(u.ns, whose, bytes)
 	if err != nil {
 		return u.g.countStaging(err)
 	}
@@ -93,10 +94,18 @@ func (u *upload) mayShareLease() bool {
 	switch {
 	case u.small && u.to.Transaction == "" || bytes == 0:
 		return true
+	case u.nearKeysShare():
+		return false
 	case u.small:
 		return free >= kept/2+bytes
 	}
 	return bytes <= limit/namespace.SmallShare && free >= kept+bytes
+}
+
+// nearKeysShare reports whether a write to a transaction might take its key beyond its share, which only a lease of its own is told.
+func (u *upload) nearKeysShare() bool {
+	limit := u.lease.Settings.GetMaxStagedBytes()
+	return u.flow.Key != "" && u.to.Transaction != "" && u.lease.FreeBytes() < limit/namespace.KeptShare+limit/namespace.KeyShare+uint64(u.leftBytes)
 }
 
 func (u *upload) take(bytes int64) error {
@@ -118,7 +127,8 @@ func (u *upload) dropBudget() {
 // nextLease returns another lease of the same kind, with nothing taken.
 func (u *upload) nextLease() (*leases.Lease, error) {
 	if u.own {
-		return u.g.leases.Open(u.ns, u.to.Transaction, 0)
+		// It has no holder, or its earlier lease would pass for another job of the key's.
+		return u.g.leases.Open(u.ns, leases.Upload{Transaction: u.to.Transaction}, 0)
 	}
 	return u.g.leases.Acquire(u.ctx, u.ns)
 }

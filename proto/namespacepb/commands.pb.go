@@ -156,6 +156,8 @@ type Entry struct {
 	Halvings uint32 `protobuf:"varint,320,opt,name=halvings,proto3" json:"halvings,omitempty"`
 	// Its versions note whether their time went back. Entries from before format 3 lack this.
 	NotesSetbacks bool `protobuf:"varint,335,opt,name=notes_setbacks,json=notesSetbacks,proto3" json:"notes_setbacks,omitempty"`
+	// Staging room is shared out among keys, and the spare of gateways gives way to an upload that needs it. Entries of format 3.10 and before lack this.
+	SharesStaging bool `protobuf:"varint,390,opt,name=shares_staging,json=sharesStaging,proto3" json:"shares_staging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *Entry) GetHalvings() uint32 {
 func (x *Entry) GetNotesSetbacks() bool {
 	if x != nil {
 		return x.NotesSetbacks
+	}
+	return false
+}
+
+func (x *Entry) GetSharesStaging() bool {
+	if x != nil {
+		return x.SharesStaging
 	}
 	return false
 }
@@ -1961,7 +1970,10 @@ type Reserve struct {
 	Own         bool   `protobuf:"varint,6,opt,name=own,proto3" json:"own,omitempty"`
 	Transaction string `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The budget is to fall to `need_bytes`.
-	Shrink        bool `protobuf:"varint,8,opt,name=shrink,proto3" json:"shrink,omitempty"`
+	Shrink bool `protobuf:"varint,8,opt,name=shrink,proto3" json:"shrink,omitempty"`
+	// When it opens an upload's own: the name of the key in whose share it counts, and whether it is a small write to a transaction.
+	Holder        string `protobuf:"bytes,390,opt,name=holder,proto3" json:"holder,omitempty"`
+	Small         bool   `protobuf:"varint,391,opt,name=small,proto3" json:"small,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2048,6 +2060,20 @@ func (x *Reserve) GetTransaction() string {
 func (x *Reserve) GetShrink() bool {
 	if x != nil {
 		return x.Shrink
+	}
+	return false
+}
+
+func (x *Reserve) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Reserve) GetSmall() bool {
+	if x != nil {
+		return x.Small
 	}
 	return false
 }
@@ -2218,6 +2244,8 @@ type Result struct {
 	Refusals []*Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// With an error: the commit is too large for one entry. The request may be sent again as a spill.
 	TooLarge bool `protobuf:"varint,6,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
+	// For a shared lease: a large upload waits for its spare, so it is to be ended.
+	GiveBack bool `protobuf:"varint,390,opt,name=give_back,json=giveBack,proto3" json:"give_back,omitempty"`
 	// With an error: the commit may name an old file that the stores were not asked about. The request may be sent again.
 	Overtaken bool `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// With an error: a change to a folder, in a transaction, has found no file before this path. The request may be sent again to look on.
@@ -2298,6 +2326,13 @@ func (x *Result) GetRefusals() []*Refusal {
 func (x *Result) GetTooLarge() bool {
 	if x != nil {
 		return x.TooLarge
+	}
+	return false
+}
+
+func (x *Result) GetGiveBack() bool {
+	if x != nil {
+		return x.GiveBack
 	}
 	return false
 }
@@ -5410,7 +5445,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xb6\x02\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xde\x02\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5422,7 +5457,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12&\n" +
 	"\x0erecheck_raises\x18\xd6\x02 \x01(\bR\rrecheckRaises\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +
-	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\"\xa2\v\n" +
+	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\x12&\n" +
+	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\"\xa2\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5541,7 +5577,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0eDeleteSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vsay_removed\x18\x93\x02 \x01(\bR\n" +
-	"sayRemoved\"\xdc\x01\n" +
+	"sayRemoved\"\x8c\x02\n" +
 	"\aReserve\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x1d\n" +
@@ -5552,7 +5588,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06upkeep\x18\x05 \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\x06 \x01(\bR\x03own\x12 \n" +
 	"\vtransaction\x18\a \x01(\tR\vtransaction\x12\x16\n" +
-	"\x06shrink\x18\b \x01(\bR\x06shrink\"\\\n" +
+	"\x06shrink\x18\b \x01(\bR\x06shrink\x12\x17\n" +
+	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x15\n" +
+	"\x05small\x18\x87\x03 \x01(\bR\x05small\"\\\n" +
 	"\bEndLease\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12(\n" +
 	"\rrenewals_seen\x18\x02 \x01(\x04H\x00R\frenewalsSeen\x88\x01\x01B\x10\n" +
@@ -5563,12 +5601,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xe2\x04\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\x80\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
-	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1d\n" +
+	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1c\n" +
+	"\tgive_back\x18\x86\x03 \x01(\bR\bgiveBack\x12\x1d\n" +
 	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x123\n" +

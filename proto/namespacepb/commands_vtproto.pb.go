@@ -36,6 +36,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.RecheckRaises = m.RecheckRaises
 	r.Halvings = m.Halvings
 	r.NotesSetbacks = m.NotesSetbacks
+	r.SharesStaging = m.SharesStaging
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -854,6 +855,8 @@ func (m *Reserve) CloneVT() *Reserve {
 	r.Own = m.Own
 	r.Transaction = m.Transaction
 	r.Shrink = m.Shrink
+	r.Holder = m.Holder
+	r.Small = m.Small
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -934,6 +937,7 @@ func (m *Result) CloneVT() *Result {
 	}
 	r := new(Result)
 	r.TooLarge = m.TooLarge
+	r.GiveBack = m.GiveBack
 	r.Overtaken = m.Overtaken
 	r.SeekFrom = m.SeekFrom
 	r.More = m.More
@@ -2316,6 +2320,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharesStaging {
+		i--
+		if m.SharesStaging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RecheckRaises {
 		i--
@@ -4346,6 +4362,27 @@ func (m *Reserve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Small {
+		i--
+		if m.Small {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.Holder) > 0 {
+		i -= len(m.Holder)
+		copy(dAtA[i:], m.Holder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holder)))
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Shrink {
 		i--
 		if m.Shrink {
@@ -4576,6 +4613,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GiveBack {
+		i--
+		if m.GiveBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Overtaken {
 		i--
@@ -8263,6 +8312,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.RecheckRaises {
 		n += 3
 	}
+	if m.SharesStaging {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9140,6 +9192,13 @@ func (m *Reserve) SizeVT() (n int) {
 	if m.Shrink {
 		n += 2
 	}
+	l = len(m.Holder)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Small {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9272,6 +9331,9 @@ func (m *Result) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Overtaken {
+		n += 3
+	}
+	if m.GiveBack {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10969,6 +11031,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecheckRaises = bool(v != 0)
+		case 390:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharesStaging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharesStaging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15189,6 +15271,58 @@ func (m *Reserve) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Shrink = bool(v != 0)
+		case 390:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 391:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Small", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Small = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15983,6 +16117,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overtaken = bool(v != 0)
+		case 390:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GiveBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GiveBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

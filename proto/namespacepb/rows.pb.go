@@ -156,6 +156,8 @@ type Header struct {
 	RaisedIndex uint64 `protobuf:"varint,87,opt,name=raised_index,json=raisedIndex,proto3" json:"raised_index,omitempty"`
 	// No raise can have been left unfinished by a build of format 2.10.
 	RaisesRechecked bool `protobuf:"varint,342,opt,name=raises_rechecked,json=raisesRechecked,proto3" json:"raises_rechecked,omitempty"`
+	// Until this logged time shared leases get little spare, since that has kept an upload out.
+	LittleSpareUntilMs uint64 `protobuf:"varint,390,opt,name=little_spare_until_ms,json=littleSpareUntilMs,proto3" json:"little_spare_until_ms,omitempty"`
 	// The live bytes of the packs that wait to be re-coded, and all their bytes.
 	RecodableBytes     uint64 `protobuf:"varint,43,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
 	RecodablePackBytes uint64 `protobuf:"varint,53,opt,name=recodable_pack_bytes,json=recodablePackBytes,proto3" json:"recodable_pack_bytes,omitempty"`
@@ -536,6 +538,13 @@ func (x *Header) GetRaisesRechecked() bool {
 		return x.RaisesRechecked
 	}
 	return false
+}
+
+func (x *Header) GetLittleSpareUntilMs() uint64 {
+	if x != nil {
+		return x.LittleSpareUntilMs
+	}
+	return 0
 }
 
 func (x *Header) GetRecodableBytes() uint64 {
@@ -1719,8 +1728,10 @@ type Lease struct {
 	// It is one upload's own, which may go into the transaction with that lease.
 	Own            bool   `protobuf:"varint,9,opt,name=own,proto3" json:"own,omitempty"`
 	ForTransaction uint64 `protobuf:"varint,10,opt,name=for_transaction,json=forTransaction,proto3" json:"for_transaction,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For an upload's own: the name of the key in whose share it counts.
+	Holder        string `protobuf:"bytes,390,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -1821,6 +1832,13 @@ func (x *Lease) GetForTransaction() uint64 {
 		return x.ForTransaction
 	}
 	return 0
+}
+
+func (x *Lease) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
 }
 
 type Transaction struct {
@@ -2818,7 +2836,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xff\r\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xb3\x0e\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -2878,7 +2896,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\ffaulty_packs\x18* \x01(\x04R\vfaultyPacks\x12+\n" +
 	"\x11unprotected_packs\x18V \x01(\x04R\x10unprotectedPacks\x12!\n" +
 	"\fraised_index\x18W \x01(\x04R\vraisedIndex\x12*\n" +
-	"\x10raises_rechecked\x18\xd6\x02 \x01(\bR\x0fraisesRechecked\x12'\n" +
+	"\x10raises_rechecked\x18\xd6\x02 \x01(\bR\x0fraisesRechecked\x122\n" +
+	"\x15little_spare_until_ms\x18\x86\x03 \x01(\x04R\x12littleSpareUntilMs\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
 	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xfe\x04\n" +
@@ -2973,7 +2992,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\aCleanup\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\"\x06\n" +
-	"\x04Mark\"\xca\x02\n" +
+	"\x04Mark\"\xe3\x02\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x1d\n" +
@@ -2986,7 +3005,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xe7\a\n" +
+	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
+	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\"\xe7\a\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +

@@ -70,6 +70,7 @@ func (m *Header) CloneVT() *Header {
 	r.UnprotectedPacks = m.UnprotectedPacks
 	r.RaisedIndex = m.RaisedIndex
 	r.RaisesRechecked = m.RaisesRechecked
+	r.LittleSpareUntilMs = m.LittleSpareUntilMs
 	r.RecodableBytes = m.RecodableBytes
 	r.RecodablePackBytes = m.RecodablePackBytes
 	r.Fallbacks = m.Fallbacks
@@ -536,6 +537,7 @@ func (m *Lease) CloneVT() *Lease {
 	r.Upkeep = m.Upkeep
 	r.Own = m.Own
 	r.ForTransaction = m.ForTransaction
+	r.Holder = m.Holder
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -893,6 +895,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LittleSpareUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LittleSpareUntilMs))
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RaisesRechecked {
 		i--
@@ -2402,6 +2411,15 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Holder) > 0 {
+		i -= len(m.Holder)
+		copy(dAtA[i:], m.Holder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holder)))
+		i--
+		dAtA[i] = 0x18
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.ForTransaction != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForTransaction))
 		i--
@@ -3670,6 +3688,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.RaisesRechecked {
 		n += 3
 	}
+	if m.LittleSpareUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LittleSpareUntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4148,6 +4169,10 @@ func (m *Lease) SizeVT() (n int) {
 	}
 	if m.ForTransaction != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForTransaction))
+	}
+	l = len(m.Holder)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5762,6 +5787,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RaisesRechecked = bool(v != 0)
+		case 390:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LittleSpareUntilMs", wireType)
+			}
+			m.LittleSpareUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LittleSpareUntilMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8578,6 +8622,38 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 390:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

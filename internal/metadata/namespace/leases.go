@@ -105,14 +105,16 @@ func (s step) reserve(r *pb.Reserve) *pb.Result {
 		return failed(errTooManyLeases())
 	case lease == nil:
 		lease = &pb.Lease{Id: s.index, LifeMs: r.GetLifeMs(), Upkeep: r.GetUpkeep(), Own: r.GetOwn(), ForTransaction: s.leaseOf(r.GetTransaction())}
+		lease.Holder = r.GetHolder()
 	}
 	budgetBytes, freeBytes, err := s.grant(lease, r)
 	if err != nil {
 		return failed(err)
 	}
+	giveBack := lease.BudgetBytes > r.GetNeedBytes() && s.spareIsWanted(lease)
 	lease.BudgetBytes = budgetBytes
 	s.leases.renew(lease, s.header.LoggedMs)
-	return &pb.Result{Lease: lease.CloneVT(), Header: s.header.CloneVT(), FreeBytes: freeBytes}
+	return &pb.Result{Lease: lease.CloneVT(), Header: s.header.CloneVT(), FreeBytes: freeBytes, GiveBack: giveBack}
 }
 
 // mayBegin checks that there is a place for a transaction, and that it is within its key's share.

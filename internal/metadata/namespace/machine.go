@@ -149,6 +149,8 @@ type step struct {
 	unixMs int64
 	// notesSetbacks is false for old entries, which must leave the rows that they always have.
 	notesSetbacks bool
+	// sharesStaging is false for old entries too.
+	sharesStaging bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -195,6 +197,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	defer s.blocks.reset()
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
+	s.sharesStaging = entry.SharesStaging
 	if entry.RecheckRaises {
 		s.recheckRaises()
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -86,5 +85,5 @@ func TestOneKeysStagingLeavesRoomForSmallWrites(t *testing.T) {
 		continue
 	}
 	b.wantVersion(b.commit(put("a", "x")), 1)
-	knownbug.Expect(t, "one-key-takes-all", begin("modest", bytes).GetCode() == errs.Overloaded, "another key is refused its first staging room")
+	b.wantCode(begin("modest", bytes), "")
 }

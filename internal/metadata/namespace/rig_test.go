@@ -81,7 +81,7 @@ func (b *rig) restart() {
 
 func (b *rig) stamp(command *pb.Command) []byte {
 	data, _ := command.MarshalVT()
-	entry, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Command: data, RecheckRaises: !b.machine.header.RaisesRechecked}).MarshalVT()
+	entry, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Command: data, RecheckRaises: !b.machine.header.RaisesRechecked, SharesStaging: true}).MarshalVT()
 	return entry
 }
 

@@ -264,7 +264,7 @@ func (s *sim) apply(command *pb.Command) *pb.Result {
 	}
 	before := s.machine.header.CloneVT()
 	s.unixMs = int64(s.Uint64()) >> s.IntN(64)
-	entry := &pb.Entry{Format: EntryFormat, LoggedMs: s.nowMs, UnixMs: s.unixMs, NotesSetbacks: true}
+	entry := &pb.Entry{Format: EntryFormat, LoggedMs: s.nowMs, UnixMs: s.unixMs, NotesSetbacks: true, SharesStaging: true}
 	if s.machine.header.LoggedMs == s.nowMs && s.oneIn(8) {
 		entry.LoggedMs = s.Uint64N(s.nowMs + 1)
 	}

@@ -16,10 +16,14 @@ const (
 	spareShare = 8
 	// KeptShare of the cap is kept for small publishes. They ask for at most a SmallShare of it, under a shared lease.
 	KeptShare, SmallShare = 16, 1024
+	// Under a small cap that is less than one of them needs, which with its framing is at most this.
+	smallPublishBytes = 272 << 10
 	// Upkeep may stage as much again as the cap, and at least this, so that any one pack can be repaired or moved.
 	leastUpkeepBytes = 4 * block.MaxBytes
 	// Room comes free only as leases end, and each try costs an entry.
 	stagingRetryMs = 1000
+	// An idle gateway's spare comes free only with its lease's end. By then the upload's client may have given up, and be started again by hand.
+	littleSpareForMs = 600_000
 )
 
 // stagedBytes is the most that may lie on stores under a lease without having been published.
@@ -81,29 +85,62 @@ func less(a, b uint64) uint64 { return a - min(a, b) }
 func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint64, err error) {
 	whole, now := s.header.Settings.GetMaxStagedBytes(), sumStaging(maps.Values(s.leases.open), lease.Upkeep)
 	limit, extra := whole, less(r.GetNeedBytes(), lease.BudgetBytes)
-	if lease.Upkeep {
+	switch {
+	case lease.Upkeep:
 		limit = max(limit, leastUpkeepBytes)
-	} else if lease.Own || extra > limit/SmallShare {
+	case r.GetSmall():
+		limit -= halfKept(whole)
+	case lease.Own || extra > limit/SmallShare && (extra > smallPublishBytes || !s.sharesStaging):
 		limit -= limit / KeptShare
 	}
 	room := less(limit, now.bytes)
-	if extra = less(extra, now.unused[lease.ForTransaction]); extra > room {
+	// To wait would not help an upload that does not fit beside the shared leases, since its own tries keep one open. So those count as
+	// lying in the room that is kept for small publishes, which is what they are for, as far as that leaves half of it to other gateways.
+	crowded := s.sharesStaging && lease.Own && !lease.Upkeep && !r.GetSmall() && r.GetNeedBytes() > less(limit, now.sharedBytes)
+	if crowded {
+		room = less(limit, now.bytes-min(now.sharedBytes, halfKept(whole)))
+	}
+	extra = less(extra, now.unused[lease.ForTransaction])
+	// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
+	again := extra
+	if t := s.leases.open[lease.ForTransaction]; t != nil {
+		again += less(stagedBytes(lease), less(t.Transaction.GetReservedBytes(), stagedBytes(t)))
+	}
+	if extra > room {
 		// All that an own lease has published is in its upload's spill, and so is staged still.
 		if need := r.GetNeedBytes(); lease.Own && !lease.Upkeep && lease.BudgetBytes > 0 && now.outgrown(need, limit) {
 			return 0, 0, errs.New(errs.Full, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
 				"of those for small writes; its owner can raise that", need, limit, now.sharedBytes)
 		}
-		if t := s.leases.open[lease.ForTransaction]; t != nil {
-			// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
-			extra += less(stagedBytes(lease), less(t.Transaction.GetReservedBytes(), stagedBytes(t)))
+		if crowded && extra <= less(limit, now.bytes-now.sharedBytes) {
+			s.header.LittleSpareUntilMs = later(s.header.LoggedMs, littleSpareForMs)
 		}
-		return 0, 0, now.refuse(extra, limit, lease.ForTransaction)
+		return 0, 0, now.refuse(again, limit, lease.ForTransaction)
 	}
-	budgetBytes = max(lease.BudgetBytes, r.GetNeedBytes()+min(r.GetSpareBytes(), (room-extra)/spareShare))
+	if err := s.checkShare(now, lease, extra, again); err != nil {
+		return 0, 0, err
+	}
+	spare := min(r.GetSpareBytes(), (room-extra)/spareShare)
+	if s.getsLittleSpare(lease) {
+		spare = min(spare, less(halfKept(whole), now.sharedBytes+extra)/spareShare)
+	}
+	budgetBytes = max(lease.BudgetBytes, r.GetNeedBytes()+spare)
 	if r.GetShrink() {
 		budgetBytes = max(lease.PublishedBytes, r.GetNeedBytes())
 	}
 	return budgetBytes, less(whole, now.bytes+less(budgetBytes, lease.BudgetBytes)), nil
+}
+
+func halfKept(whole uint64) uint64 { return whole / KeptShare / 2 }
+
+// getsLittleSpare reports whether a lease is a shared one, and those have lately kept an upload out.
+func (s step) getsLittleSpare(lease *pb.Lease) bool {
+	return s.sharesStaging && !lease.Own && !lease.Upkeep && s.header.LoggedMs < s.header.LittleSpareUntilMs
+}
+
+// spareIsWanted reports whether they still would.
+func (s step) spareIsWanted(lease *pb.Lease) bool {
+	return s.getsLittleSpare(lease) && sumStaging(maps.Values(s.leases.open), false).sharedBytes > halfKept(s.header.Settings.GetMaxStagedBytes())
 }
 
 // outgrown reports whether an upload that has begun would not fit even if it were alone with the shared leases, which its own tries
@@ -113,11 +150,10 @@ func (s staging) outgrown(bytes, limit uint64) bool { return bytes > limit-min(s
 // refuse tells most to try again. But transactions that fill the cap could wait for each other for ever, so the youngest is told to give up.
 // Nor can it wait for the room that shared leases have: every write keeps one open, its own tries too.
 func (s staging) refuse(bytes, limit, transaction uint64) error {
-	youngest := transaction != 0 && (transaction == s.youngest || transaction == s.youngestHolder)
 	switch {
 	case bytes > limit:
 		return errs.New(errs.Full, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", bytes, limit)
-	case youngest && s.transactionBytes+s.sharedBytes+bytes > limit:
+	case s.isYoungest(transaction) && s.transactionBytes+s.sharedBytes+bytes > limit:
 		return errs.New(errs.Full, "open transactions hold %d of the %d bytes that the namespace stages, gateways keep %d for small writes, and this is the youngest: "+
 			"commit or abort it, and give its size when it begins again", s.transactionBytes, limit, s.sharedBytes)
 	}
@@ -126,12 +162,16 @@ func (s staging) refuse(bytes, limit, transaction uint64) error {
 	return err
 }
 
+func (s staging) isYoungest(transaction uint64) bool {
+	return transaction != 0 && (transaction == s.youngest || transaction == s.youngestHolder)
+}
+
 // mayReserve checks that a transaction of that size can begin.
-func (s step) mayReserve(bytes uint64) error {
+func (s step) mayReserve(holder string, bytes uint64) error {
 	if bytes == 0 {
 		return nil
 	}
-	_, _, err := s.grant(&pb.Lease{Own: true}, &pb.Reserve{NeedBytes: bytes})
+	_, _, err := s.grant(&pb.Lease{Own: true, Holder: holder}, &pb.Reserve{NeedBytes: bytes})
 	return err
 }
 

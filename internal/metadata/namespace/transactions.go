@@ -69,7 +69,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		return failed(errs.New(errs.Invalid, "a read-only transaction uploads nothing, and so has no size"))
 	}
 	base, err := resolve(s.rows, s.header, begin.Ref)
-	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), s.mayReserve(begin.ReserveBytes)); err != nil {
+	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), s.mayReserve(begin.Holder, begin.ReserveBytes)); err != nil {
 		return failed(err)
 	}
 	lifeMs, err := s.lifeOf(begin)

@@ -269,6 +269,11 @@ func (l *Lease) renewed(result *pb.Result, sentAt time.Time) {
 	if sentAt.After(l.renewedAt) {
 		l.renewedAt = sentAt
 	}
+	if k := l.keeper; result.GiveBack && k.current[l.ns.Id] == l {
+		l.retired = true
+		delete(k.current, l.ns.Id)
+		k.endIfUnused(l)
+	}
 }
 
 func (k *Keeper) renew(ctx context.Context, l *Lease, renewal *pb.Reserve) error {

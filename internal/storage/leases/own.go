@@ -7,11 +7,21 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
+// Upload says whom a lease of its own is for.
+type Upload struct {
+	// Transaction is named by an upload into one, to draw on what that has reserved.
+	Transaction string
+	// Holder is the key in whose share of the staging room it counts.
+	Holder string
+	// Small is set for a write to a transaction that may use the room which is kept for those.
+	Small bool
+}
+
 // Open returns a lease for one large upload, which ends when that releases it: so what it leaves unused is free at once, whatever
-// other writers do. It has already taken `bytes`, which may be 0 if the size is not known. An upload into a
-// transaction names it, to draw on what that has reserved.
-func (k *Keeper) Open(ns *clusterpb.Namespace, transaction string, bytes uint64) (*Lease, error) {
-	reserve := &pb.Reserve{LifeMs: uint64(k.life.Milliseconds()), NeedBytes: bytes, Own: true, Transaction: transaction}
+// other writers do. It has already taken `bytes`, which may be 0 if the size is not known.
+func (k *Keeper) Open(ns *clusterpb.Namespace, upload Upload, bytes uint64) (*Lease, error) {
+	reserve := &pb.Reserve{LifeMs: uint64(k.life.Milliseconds()), NeedBytes: bytes, Own: true}
+	reserve.Transaction, reserve.Holder, reserve.Small = upload.Transaction, upload.Holder, upload.Small
 	if bytes == 0 {
 		reserve.SpareBytes = minSpareBytes
 	}

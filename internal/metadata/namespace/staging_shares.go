@@ -1,0 +1,64 @@
+package namespace
+
+import (
+	"cmp"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// This file shares out the staging room among keys (docs/admission.md).
+
+// A key with several jobs leaves KeyShare of the room that the others have left it. A job is a transaction, or an upload outside of one.
+const KeyShare = 16
+
+// holding is some of what a key has staged or reserved: in all, and in other jobs than the one that asks.
+type holding struct{ bytes, otherJobsBytes uint64 }
+
+// outgrows reports whether more bytes, out of the room that is free, would take it beyond its share. A lone job has no share, since
+// the cap is also the size of the largest job. And a key may always have a little, for its small writes.
+func (h holding) outgrows(bytes, room, whole uint64) bool {
+	return h.otherJobsBytes > 0 && h.bytes+bytes > max((KeyShare-1)*less(room, bytes), halfKept(whole))
+}
+
+// checkShare is for an upload's own lease that has room for `extra` more bytes. Were it refused, its next try would need `again`.
+func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) error {
+	if !s.sharesStaging || lease.Holder == "" || extra == 0 {
+		return nil
+	}
+	whole := s.header.Settings.GetMaxStagedBytes()
+	limit := whole - whole/KeptShare
+	all, inTransactions := s.holdings(now, lease)
+	switch {
+	case !all.outgrows(extra, less(limit, now.bytes), whole):
+		return nil
+	case now.isYoungest(lease.ForTransaction) && inTransactions.outgrows(again, less(limit, now.transactionBytes+now.sharedBytes), whole):
+		// As at the cap, they could wait for each other for ever.
+		return errs.New(errs.Full, "the key's transactions hold %d of the %d bytes that the namespace stages, the rest is for other keys, and this is the youngest: "+
+			"commit or abort it, and give its size when it begins again", inTransactions.bytes, limit)
+	}
+	err := errs.New(errs.Overloaded, "the upload needs %d bytes, and its key has %d of the namespace's %d staged already; the rest is for other keys", again, all.bytes, limit)
+	err.RetryAfterMs = stagingRetryMs
+	return err
+}
+
+// holdings sums up what the key of a lease holds, and what of that only the end of a transaction will free.
+func (s step) holdings(now staging, asking *pb.Lease) (all, inTransactions holding) {
+	jobOf := func(l *pb.Lease) uint64 { return cmp.Or(l.ForTransaction, l.Id) }
+	for _, lease := range s.leases.open {
+		t := lease.Transaction
+		if cmp.Or(t.GetHolder(), lease.Holder) != asking.Holder {
+			continue
+		}
+		bytes, other := stagedBytes(lease)+now.unused[lease.Id], uint64(0)
+		// A spill may be this very upload's. If it is not, its own upload has a lease too, or it is being committed.
+		if jobOf(lease) != jobOf(asking) && t.GetKind() != pb.Transaction_KIND_SPILL {
+			other = bytes
+		}
+		all = holding{all.bytes + bytes, all.otherJobsBytes + other}
+		if t != nil {
+			inTransactions = holding{inTransactions.bytes + max(stagedBytes(lease), t.ReservedBytes), inTransactions.otherJobsBytes + other}
+		}
+	}
+	return all, inTransactions
+}

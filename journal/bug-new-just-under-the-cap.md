@@ -1,0 +1,16 @@
+# Bug. An upload just under the staging cap was told to try again for ever
+
+**How it showed.** In an empty namespace with a cap of 32 MiB, of which large uploads may have 30, one of 29.9 MiB got `overloaded` at every try. So did a transaction that reserved as much.
+
+**Cause.** The spare of the gateways' shared leases counted against it. Each try keeps one of those open, and other gateways need never stop writing.
+
+**Fix.** For an upload that does not fit beside them, the shared leases count as lying in the sixteenth that is kept for small publishes, up to half of that.
+If they hold more and nothing else is in its way, the refusal is noted in the header. For ten minutes they then get spare only within that half, and a gateway that renews one with spare is told to end it.
+So it gets in within 6 s if the gateways are busy, and within a lease's life, a minute, if they have fallen idle.
+
+**A sibling.** Under a cap below 272 MiB, a small publish that needed over a 1,024th of the cap counted as large, and was refused once staging was full (P82). It now reaches the room that is kept for it.
+
+**Tests.** `TestAnUploadJustUnderTheCapSucceeds`, `TestAnUploadJustUnderTheCapGetsInWhileManyGatewaysWrite`, `TestSpareIsGivenBackForALargeUploadAndReturnsLater`, `TestTheLargestSmallPublishFindsRoomUnderTheSmallestCap`.
+
+**Cost.** New fields: `shares_staging` in entries, `little_spare_until_ms` in the header, `give_back` in results. An entry without the first applies as before (`TestOlderEntriesGetTheStagingRoomThatTheyDid`).
+In those ten minutes a small publish waits more often for a round of the log. While such an upload holds its room, small writes to transactions may find none.
