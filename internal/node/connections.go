@@ -11,9 +11,14 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 )
 
-const maxConnections = 64 << 10
+const (
+	maxConnections = 64 << 10
+	// A key may have this many requests under way for each that there is still room for, so it leaves an eighth of what the others have left.
+	requestsForEachFree = 7
+)
 
 // connections is a listener that leaves half of the process's file descriptors to its disks and its own calls. The connection that has
 // been idle longest makes room for the next. Clients' requests may use only three quarters, so that a node can always get in.
@@ -22,6 +27,8 @@ type connections struct {
 	began time.Time
 	limit atomic.Int64
 	busy  atomic.Int64
+	// busyByKey has an *atomic.Int64 for each of the cluster's access keys that has been used.
+	busyByKey sync.Map
 
 	mu   sync.Mutex
 	open map[*connection]struct{}
@@ -32,6 +39,11 @@ type connection struct {
 	of *connections
 	// idleSince counts from the listener's start. It is inUse during a request, and for good once a node has called.
 	idleSince atomic.Int64
+
+	mu sync.Mutex
+	// serving is set during a client's request, and `share` is where that counts once its key is known.
+	serving bool
+	share   *atomic.Int64
 }
 
 const inUse = -1
@@ -76,6 +88,45 @@ func (l *connections) surplus() (idlest *connection) {
 
 func (c *connection) rest() { c.idleSince.Store(int64(time.Since(c.of.began))) }
 
+// free is how many more requests of clients may be under way.
+func (l *connections) free() int64 { return l.limit.Load()*3/4 - l.busy.Load() }
+
+func (c *connection) beginRequest() {
+	c.of.busy.Add(1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.serving = true
+}
+
+// countFor counts the request under way in its key's share, once.
+func (c *connection) countFor(accessKey string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.serving || c.share != nil {
+		return nil
+	}
+	share, known := c.of.busyByKey.Load(accessKey)
+	if !known {
+		share, _ = c.of.busyByKey.LoadOrStore(accessKey, new(atomic.Int64))
+	}
+	c.share = share.(*atomic.Int64)
+	if own := c.share.Add(1); own > 1 && own > requestsForEachFree*c.of.free() {
+		return errs.New(errs.Overloaded, "this key has too many requests under way at this node; nothing was applied")
+	}
+	return nil
+}
+
+func (c *connection) endRequest() {
+	c.of.busy.Add(-1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.share != nil {
+		c.share.Add(-1)
+	}
+	c.serving, c.share = false, nil
+	c.rest()
+}
+
 func (c *connection) Close() error {
 	c.of.mu.Lock()
 	delete(c.of.open, c)
@@ -99,6 +150,9 @@ func withConnection(ctx context.Context, c net.Conn) context.Context {
 	if secured, is := c.(*trust.Conn); is {
 		c = secured.Conn
 	}
+	if counted, is := c.(*connection); is {
+		ctx = access.WithCount(ctx, counted.countFor)
+	}
 	return context.WithValue(ctx, connectionKey{}, c)
 }
 
@@ -110,9 +164,9 @@ func useConnection(next http.Handler) http.Handler {
 			c.idleSince.Store(inUse)
 		}
 		if counted && (!strings.HasPrefix(r.URL.Path, "/peer/") || forS3(r)) {
-			defer c.rest()
-			defer c.of.busy.Add(-1)
-			if c.of.busy.Add(1) > c.of.limit.Load()*3/4 {
+			c.beginRequest()
+			defer c.endRequest()
+			if c.of.free() < 0 {
 				w.Header().Set("Connection", "close")
 				refuse(w, r, errs.New(errs.Overloaded, "this node has too many requests under way; nothing was applied"))
 				return

@@ -116,7 +116,19 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 	if key.AccessKey != cluster.Anonymous {
 		trust.ConnOf(ctx).Vouch()
 	}
+	if count, counted := ctx.Value(countKey{}).(func(string) error); counted {
+		if err := count(key.AccessKey); err != nil {
+			return Caller{}, err
+		}
+	}
 	return Caller{guard: g, accessKey: key.AccessKey, name: key.Name}, nil
+}
+
+type countKey struct{}
+
+// WithCount has `count` told the access key of each request under the context, as soon as that is known and perhaps again. It may refuse the request.
+func WithCount(ctx context.Context, count func(accessKey string) error) context.Context {
+	return context.WithValue(ctx, countKey{}, count)
 }
 
 func errRevoked() error { return errs.New(errs.Denied, "the access key has been revoked") }
