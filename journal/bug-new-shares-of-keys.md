@@ -18,7 +18,7 @@ With over 7,168 open, each `Begin` goes through them in memory.
 **How it showed (one-key-takes-all).** One key's transactions or uploads took all but a thirty-second of the staging room, and other keys were refused every large upload (P81).
 
 **Fix.** A job is a transaction, or an upload outside of one. A key that has room in more than one job leaves a sixteenth of what the others have left it, which by default is 960 MiB. A lone job has the whole cap, as before.
-At the share the youngest transaction is told `full`, as at the cap, and a reservation always holds. Near the share a write to a transaction takes a lease of its own, since the shared lease is no key's.
+At the share the youngest transaction, or the key's youngest if only its own are in the way, is told `full`, as at the cap, and a reservation always holds. Near the share a write to a transaction takes a lease of its own, since the shared lease is no key's.
 
 **Tests.** `TestOneKeysStagingLeavesRoomForSmallWrites`, and `internal/gateway/staging_shares_test.go`.
 

@@ -172,3 +172,16 @@ func TestTheLargestSmallPublishFindsRoomUnderTheSmallestCap(t *testing.T) {
 		must(t, r.write("", 256<<10))
 	}
 }
+
+// The other key's transaction is the youngest of all, but its end would not help.
+func TestAKeysTransactionsDoNotWaitForEachOtherAtItsShare(t *testing.T) {
+	t.Parallel()
+	lab := newSmallCapRig(t).withKey("lab")
+	older, younger := lab.transaction(0), lab.transaction(0)
+	must(t, lab.write(older, 14*mib))
+	must(t, lab.write(younger, 13*mib))
+	other := lab.withKey("other")
+	must(t, other.write(other.transaction(0), 1000))
+	lab.wantCode("the older", lab.write(older, 2*mib), errs.Overloaded)
+	lab.wantCode("the younger", lab.write(younger, 2*mib), errs.Full)
+}

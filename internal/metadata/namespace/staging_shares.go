@@ -28,12 +28,13 @@ func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) erro
 	}
 	whole := s.header.Settings.GetMaxStagedBytes()
 	limit := whole - whole/KeptShare
-	all, inTransactions := s.holdings(now, lease)
+	all, inTransactions, youngest := s.holdings(now, lease)
 	switch {
 	case !all.outgrows(extra, less(limit, now.bytes), whole):
 		return nil
-	case now.isYoungest(lease.ForTransaction) && inTransactions.outgrows(again, less(limit, now.transactionBytes+now.sharedBytes), whole):
-		// As at the cap, they could wait for each other for ever.
+	case now.isYoungest(lease.ForTransaction) && inTransactions.outgrows(again, less(limit, now.transactionBytes+now.sharedBytes), whole),
+		youngest && inTransactions.outgrows(again, less(limit, inTransactions.bytes+now.sharedBytes), whole):
+		// As at the cap, they could wait for each other for ever. So could the key's own, if no other key's ending would help.
 		return errs.New(errs.Full, "the key's transactions hold %d of the %d bytes that the namespace stages, the rest is for other keys, and this is the youngest: "+
 			"commit or abort it, and give its size when it begins again", inTransactions.bytes, limit)
 	}
@@ -43,7 +44,9 @@ func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) erro
 }
 
 // holdings sums up what the key of a lease holds, and what of that only the end of a transaction will free.
-func (s step) holdings(now staging, asking *pb.Lease) (all, inTransactions holding) {
+// It also reports whether the lease is for the youngest of the key's transactions that have written bytes.
+func (s step) holdings(now staging, asking *pb.Lease) (all, inTransactions holding, youngest bool) {
+	var last uint64
 	jobOf := func(l *pb.Lease) uint64 { return cmp.Or(l.ForTransaction, l.Id) }
 	for _, lease := range s.leases.open {
 		t := lease.Transaction
@@ -58,7 +61,10 @@ func (s step) holdings(now staging, asking *pb.Lease) (all, inTransactions holdi
 		all = holding{all.bytes + bytes, all.otherJobsBytes + other}
 		if t != nil {
 			inTransactions = holding{inTransactions.bytes + max(stagedBytes(lease), t.ReservedBytes), inTransactions.otherJobsBytes + other}
+			if stagedBytes(lease) > 0 {
+				last = max(last, lease.Id)
+			}
 		}
 	}
-	return all, inTransactions
+	return all, inTransactions, last != 0 && last == asking.ForTransaction
 }
