@@ -111,8 +111,8 @@ func noIncarnationCheck() mutant {
 // eraseOnNoAnswer takes a replica's silence for its word to erase. The trash and the second word are still there.
 func eraseOnNoAnswer() mutant {
 	return mutant{"erase-on-no-answer", slices.Concat(lostBytes(), lostShard()), []edit{
-		{"internal/upkeep/collect/verdicts.go", "time.Now().Add(shunFor)\n\t}\n\treturn nil\n",
-			"time.Now().Add(shunFor)\n\t}\n\treturn slices.Repeat([]pb.Verdict{verdictErase}, len(names))\n"},
+		{"internal/upkeep/collect/verdicts.go", "time.Now().Add(shunFor)\n\t}\n\treturn nil, late\n",
+			"time.Now().Add(shunFor)\n\t}\n\treturn slices.Repeat([]pb.Verdict{verdictErase}, len(names)), false\n"},
 	}}
 }
 
