@@ -164,6 +164,12 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
 - [Bug. Three admitted limits that break a promise](bug-new-admitted-limits.md)
 - [New bug. An append through one of fsspec's caches undoes other writes](bug-new-append-through-a-cache.md)
+- [New bug. A cache's file is lost if a collected object closes it](bug-new-cache-collected-close.md)
+- [New bug. A read through one of fsspec's caches fails while a write does](bug-new-cache-copy-removed.md)
+- [New bug. A cache serves what a failed `fs.transaction` beneath it held](bug-new-cache-of-a-failed-transaction.md)
+- [New bug. One of fsspec's caches serves what a write through it has replaced](bug-new-cache-old-copy.md)
+- [New bug. `pipe_file(…, mode="create")` through a cache overwrites](bug-new-cache-pipe-overwrites.md)
+- [Bug. Some writes stood outside a transaction of `simplecache::`](bug-new-cache-transaction.md)
 - [Bug. The checker took a whole group for one of two voters](bug-new-checker-took-a-whole-group-for-two.md)
 - [Bug. A gateway whose clock was behind took signatures that had expired](bug-new-clock-behind.md)
 - [Bug. Collection crept on a slow log](bug-new-collection-creeps-on-a-slow-log.md)
@@ -178,13 +184,19 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. Refused S3 documents doubled a gateway's memory](bug-new-documents-garbage.md)
 - [Bug. One emptied disk beside one unseen rollback loses commits](bug-new-emptied-beside-rolled-back.md)
 - [Bug. A block read as `damaged` while a fallback had it](bug-new-fallback-is-not-read.md)
+- [New bug. An append through `filecache::` cannot make a file](bug-new-filecache-first-append.md)
+- [New bug. An append on a branch brings back bytes that were undone](bug-new-fsspec-append-on-a-branch.md)
 - [New bug. An fsspec call of several requests undoes a write, or mixes versions](bug-new-fsspec-calls-of-several-requests.md)
 - [New bug. fsspec publishes a file that was only partly written](bug-new-fsspec-half-files.md)
+- [New bug. `fs.walk` takes a refusal for an empty folder](bug-new-fsspec-refused-walk.md)
+- [New bug. A second `start_transaction` drops the writes of the open one](bug-new-fsspec-second-start.md)
+- [New bug. A write that meets the end of `fs.transaction` is lost](bug-new-fsspec-write-at-the-end.md)
 - [Bug. A voter gave up its replicas beside one that had just died](bug-new-given-up-beside-a-dead-voter.md)
 - [Bug. A large move on a branch stays half done](bug-new-half-a-move-on-a-branch.md)
 - [Bug. A merge was held up for a path that it left alone](bug-new-held-up-for-a-path-that-yields.md)
 - [Bug. The test of idle groups counted an election that was due](bug-new-idle-test-beside-others.md)
 - [Bug. The root waited for ever for a node that came back as it was before it joined](bug-new-image-from-before-the-join.md)
+- [Bug. An upload just under the staging cap was told to try again for ever](bug-new-just-under-the-cap.md)
 - [Bug. `node rm` gave up a last copy that lay in a fallback](bug-new-last-copy-in-a-fallback.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
 - [Bug. A late `RevokeKey` by name revoked the name's next owner](bug-new-late-revocation-by-name.md)
@@ -207,6 +219,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A read error that passes condemns a replica](bug-new-passing-read-error.md)
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
 - [Bug. A loss of power deadlocked the tests' disk](bug-new-power-loss-deadlocks-a-test-disk.md)
+- [New bug. A Python `put` that is repeated with its open file publishes an empty file](bug-new-python-repeated-put.md)
 - [New bug. Python loses writes in a transaction, or commits a part of one](bug-new-python-transactions.md)
 - [Bug. A raise of protection ended for good while stores were written off](bug-new-raise-ends-beside-written-off-stores.md)
 - [Bug. A store that was written off during a pass ended a raise of protection early](bug-new-raise-ends-between-survey-and-swap.md)
@@ -215,11 +228,14 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A copy of some hundreds of small files was refused on disks that seek](bug-new-read-back-on-seeking-disks.md)
 - [Bug. Large commits fail while their stores are busy, and an upload expires while it is read back](bug-new-read-backs-on-busy-disks.md)
 - [Bug. The README's Python job failed when it was run again](bug-new-readme-job-run-again.md)
+- [Bug. `node rm` waited behind the readings of `ok-to-stop`](bug-new-removal-behind-ok-to-stop.md)
 - [Bug. The root forced a removal that the operator had not](bug-new-removal-forced-unasked.md)
 - [Bug. `ns rm` deleted the successor of the namespace that it meant](bug-new-removal-of-a-successor.md)
 - [Bug. `node rm` was refused for ever, by marks that the root could not take back](bug-new-removal-refused-by-old-marks.md)
 - [Not a bug. Repair's replacements keep no fallback](bug-new-replacements-without-a-fallback.md)
+- [Bug. One key could take all of a node's requests](bug-new-requests-of-one-key.md)
 - [Bug. A gateway that is cut off takes a revoked key](bug-new-revoked-while-cut-off.md)
+- [Bug. A right that was meant for a deleted namespace opened its successor](bug-new-rights-in-a-successor.md)
 - [New bug. A copy of an object onto itself undoes a PUT](bug-new-s3-copy-undoes-a-write.md)
 - [New bug. An S3 listing mixes two versions](bug-new-s3-listing-mixes-versions.md)
 - [New bug. A presigned URL opens more than was signed](bug-new-s3-presigned-urls.md)
@@ -231,6 +247,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A seed did not replay on a machine with fewer cores](bug-new-seed-replays-only-on-as-many-cores.md)
 - [Bug. One key could take all of a namespace's holds](bug-new-shares-of-keys.md)
 - [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)
+- [New bug. A transaction of `simplecache::` cannot write a path twice](bug-new-simplecache-path-twice.md)
 - [Bug new. A large commit on a starved machine was answered `unknown`, and its repeats made it slower](bug-new-slow-pieces.md)
 - [Syncs of over 8 s defeated every election](bug-new-slow-votes.md)
 - [Bug. An S3 copy read a source that its key had lost](bug-new-source-of-a-copy.md)
@@ -238,7 +255,9 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A node that could not flush never stopped, if a snapshot had arrived](bug-new-stop-hangs-on-a-snapshot.md)
 - [Bug. `theirs` deletes a file whose move it leaves out](bug-new-theirs-loses-a-move.md)
 - [Bug. Two tests that failed on a crowded machine](bug-new-two-tests-on-a-crowded-machine.md)
+- [Bug. A node that could not read its record of starts was never heard to have failed](bug-new-unread-starts.md)
 - [New bug. One bad sector in `formats` or `identity` kept a node from starting](bug-new-unreadable-small-records.md)
 - [New bug. Builds that apply one log differently had one format](bug-new-upgrade-from-2-10.md)
 - [New bug. One multipart upload is committed twice](bug-new-upload-completed-twice.md)
+- [New bug. A job that dies publishes half files if warnings are errors](bug-new-warnings-as-errors-publish-halves.md)
 - [Bug. Transactions that filled the cap with small files waited for each other for ever](bug-new-youngest-never-told.md)

@@ -16,8 +16,8 @@ const (
 	formatsFile = "formats"
 	// dataFormat must rise with the format of any file or row in a node's directory, or of any message between nodes.
 	// That of namespaces' entries counts by itself. The transport's wireVersion must rise with it, if a directory is carried over.
-	dataFormat = 3
-	// formerDataFormat needs no conversion: its files and rows read as they are, and its entries apply as they did.
+	dataFormat = 4
+	// formerDataFormat and those after it need no conversion: their files and rows read as they are, and their entries apply as they did.
 	formerDataFormat = 2
 )
 
@@ -48,7 +48,7 @@ func checkFormats(c Config) error {
 		return err
 	case found.Data == own.Data && found.Entries == own.Entries:
 		return nil
-	case found.Data == formerDataFormat && found.Entries == own.Entries:
+	case found.Data >= formerDataFormat && found.Data < own.Data && found.Entries == own.Entries:
 		// The former build would misapply what this one logs, so nothing is written until that build is shut out.
 		if err := membership.SaveRecord(c.FS, c.Dir, formatsFile, own); err != nil {
 			return fmt.Errorf("raise the format of %s: %w", c.Dir, err)

@@ -17,13 +17,18 @@ import (
 )
 
 func TestADirectoryOfTheFormerFormatIsMarkedBeforeItIsOpened(t *testing.T) {
+	for name, data := range map[string]uint32{"2.10": 2, "3.10": 3} {
+		t.Run(name, func(t *testing.T) { wantMarkedBeforeOpened(t, &fleetpb.Formats{Data: data, Entries: 10}) })
+	}
+}
+
+func wantMarkedBeforeOpened(t *testing.T, former *fleetpb.Formats) {
 	s := newSite(t)
 	p := s.foundAlone()[0]
 	_, err := s.client(p).CreateNamespace(t.Context(), "tiles", copiesOn(1))
 	must(t, err)
 	must(t, s.change(s.client(p), client.Put("kept", client.Bytes([]byte("bytes")))))
 	must(t, p.stop())
-	former := &fleetpb.Formats{Data: 2, Entries: 10}
 	must(t, membership.SaveRecord(p.FS, p.Dir, "formats", former))
 
 	t.Log("If the mark cannot be written, the former build may still open it, so nothing else is.")
@@ -52,15 +57,17 @@ func TestADirectoryOfTheFormerFormatIsMarkedBeforeItIsOpened(t *testing.T) {
 func TestAMemberOfTheFormerFormatGetsNoLink(t *testing.T) {
 	s := newSite(t)
 	p := s.foundAlone()[0]
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+p.Advertise+"/peer/link", nil)
-	must(t, err)
-	request.Header = http.Header{
-		"Varve-Wire": {"1"}, "Varve-Cluster": {s.id}, "Varve-From": {"2.1"}, "Varve-To": {"1.1"}, "Connection": {"Upgrade"}, "Upgrade": {"varve-link"},
-	}
-	response, err := s.transport().RoundTrip(request)
-	must(t, err)
-	must(t, response.Body.Close())
-	if why := response.Header.Get("Varve-Refused"); !strings.Contains(why, "wire format") {
-		t.Errorf("it was answered with %s, %q", response.Status, why)
+	for _, wire := range []string{"1", "2"} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+p.Advertise+"/peer/link", nil)
+		must(t, err)
+		request.Header = http.Header{
+			"Varve-Wire": {wire}, "Varve-Cluster": {s.id}, "Varve-From": {"2.1"}, "Varve-To": {"1.1"}, "Connection": {"Upgrade"}, "Upgrade": {"varve-link"},
+		}
+		response, err := s.transport().RoundTrip(request)
+		must(t, err)
+		must(t, response.Body.Close())
+		if why := response.Header.Get("Varve-Refused"); !strings.Contains(why, "wire format") {
+			t.Errorf("wire version %s was answered with %s, %q", wire, response.Status, why)
+		}
 	}
 }
