@@ -9,6 +9,6 @@ With 28 copies of the package running at once, a node's loop was held up for as 
 
 **Cost.** The package's tests take about 5 s longer.
 
-**Seen on the way, with no cause found.** In those 28 copies, which is far more crowded than `make test`, five tests that go by real time failed:
+**Seen on the way.** In those 28 copies, which is far more crowded than `make test`, five tests that go by real time failed:
 `TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp` four times, and once each `TestAGroupDoesNotWaitOutATimeOutForALeaderThatHasDied`, `TestFollowersThatApplySlowlyAreNotLeftEverFurtherBehind`,
-`TestGroupThatLosesOnlyItsLeaderDuringAPromotionElectsAnother` and `TestOutvotedReplicaStopsForGood`. Each waited in vain, or missed a bound on time. They are unchanged.
+`TestGroupThatLosesOnlyItsLeaderDuringAPromotionElectsAnother` and `TestOutvotedReplicaStopsForGood`. Each waited in vain, or missed a bound on time. [Their causes](bug-new-crowded-consensus.md) were found later.

@@ -239,7 +239,7 @@ type Message struct {
 	Nudge bool `protobuf:"varint,14,opt,name=nudge,proto3" json:"nudge,omitempty"`
 	// On the response to a heartbeat: the longest that the sender has lately waited for its disk, in ticks.
 	TroubleTicks uint64 `protobuf:"varint,15,opt,name=trouble_ticks,json=troubleTicks,proto3" json:"trouble_ticks,omitempty"`
-	// Likewise: how long ago the oldest entry that the sender has yet to apply was committed.
+	// Likewise: how long ago the oldest entry that the sender has yet to apply was committed, or how long all will take if that is more.
 	LagTicks uint64 `protobuf:"varint,275,opt,name=lag_ticks,json=lagTicks,proto3" json:"lag_ticks,omitempty"`
 	// Like a nudge, these two are not for Raft.
 	Probe  *Probe  `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`

@@ -169,7 +169,9 @@ func (r *replica) applyBatch(o *outcome) error {
 			o.results[i] = result
 			batch.Fail(err)
 		} else if len(e.GetData()) > 0 {
+			began := time.Now()
 			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
+			r.headway.note(e.GetIndex(), time.Since(began))
 		}
 		if batch.Bytes() >= maxWrittenBytes && i+1 < len(o.entries) {
 			o.endAfter(i + 1)

@@ -50,7 +50,8 @@ func TestALostAppendIsFoundThoughCommitsAreNotAnnounced(t *testing.T) {
 }
 
 func TestAGroupDoesNotWaitOutATimeOutForALeaderThatHasDied(t *testing.T) {
-	c := newCluster(t, 3, Config{Tick: 200 * time.Millisecond})
+	// Its bound is one tick above what the second follower's turn takes, and the other tests hold a loop up for longer.
+	c := newLoneCluster(t, 3, Config{Tick: 200 * time.Millisecond})
 	c.found(1, 1, 2, 3)
 	c.commit(1, 3, 0)
 	old := c.leader(1)

@@ -41,6 +41,8 @@ func (s *stage) awaitAllInStep(except ...ReplicaID) {
 				r.host.loop.tick()
 			}
 		})
+		// Only a real tick has a commit index written. Left waiting for sickTicks, it would make the leader hand over.
+		must(s.t, s.host(1).log.Wait())
 		return s.fresh(1, 1) == nil && inStep
 	})
 }
@@ -276,4 +278,11 @@ func TestReplicaThatIsLentTwoChangesDoesNotLeadByTheMembersBeforeThem(t *testing
 	s.deliverAll()
 	s.awaitAllInStep()
 	s.verify(1, 1, 3, 4)
+}
+
+// The stage's own case: node 1's clock runs for longer than makes a leader sick before the learner has its snapshot.
+func TestAStillStageKeepsItsLeaderWhileALearnerIsSlow(t *testing.T) {
+	s := newStillStage(t, 4, 1, 2, 3)
+	s.nodes[4].fs.SetHook(slowSyncs("", 100*time.Millisecond))
+	s.addLearner(4, id(4))
 }

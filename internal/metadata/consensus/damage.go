@@ -158,12 +158,18 @@ func (h *Host) condemn(r *replica, why string) bool {
 	}
 	h.config.Log.Error("a replica cannot be believed, and stops for good", "group", fmt.Sprintf("%x", r.group), "replica", r.id, "reason", why)
 	r.damaged.Store(true)
-	h.halt(r, "has stopped for good: "+why)
+	ran := r.stopped() == nil
+	// It stops at once, but says that this is for good only when a restart can no longer undo it.
+	h.halt(r, "cannot be believed")
 	// If this fails so has the host, and after a restart the same is found again.
-	_ = h.log.Update(r.group, func(s *raftlog.State) bool {
+	err := h.log.Update(r.group, func(s *raftlog.State) bool {
 		s.Condemned = why
 		return false
 	})
+	if ran && err == nil {
+		var reason error = errs.New(errs.Unavailable, "this replica of group %x has stopped for good: %s", r.group, why)
+		r.reason.Store(&reason)
+	}
 	return true
 }
 

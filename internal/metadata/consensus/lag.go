@@ -3,6 +3,7 @@ package consensus
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,11 +27,14 @@ type lag struct {
 }
 
 // commitMark is the commit index as it was at a tick of the loop.
-type commitMark struct{ index, tick uint64 }
+type commitMark struct {
+	index, tick uint64
+	at          time.Time
+}
 
 func (l *lag) committed(index, now uint64) {
 	if n := len(l.marks); n == 0 || l.marks[n-1].index < index {
-		l.marks = append(l.marks, commitMark{index, now})
+		l.marks = append(l.marks, commitMark{index, now, time.Now()})
 	}
 }
 
@@ -58,6 +62,33 @@ func (r *replica) lagTicks() uint64 {
 		return 0
 	}
 	return r.host.loop.ticks - r.lag.marks[0].tick
+}
+
+// headway is how an applier is getting on, even within a batch. Only the applier writes it.
+type headway struct {
+	index atomic.Uint64
+	cost  atomic.Int64 // the nanoseconds that recent entries have taken on average
+}
+
+func (h *headway) note(index uint64, took time.Duration) {
+	const weight = 16
+	cost := h.cost.Load()
+	h.cost.Store(cost + (int64(took)-cost)/weight)
+	h.index.Store(index)
+}
+
+// reportedLag is the age of a follower's backlog, or the time that it will take if that is more. By age alone a
+// leader could pile up a minute of work before any of it was old. Both go by the clock, since a starved loop misses ticks.
+func (r *replica) reportedLag() (ticks uint64) {
+	reached := max(r.seen.Index, r.headway.index.Load())
+	if r.commit <= reached {
+		return 0
+	}
+	lag := time.Duration(min(r.commit-reached, maxUnapplied)) * time.Duration(r.headway.cost.Load())
+	if i := slices.IndexFunc(r.lag.marks, func(m commitMark) bool { return m.index > reached }); i >= 0 {
+		lag = max(lag, time.Since(r.lag.marks[i].at))
+	}
+	return uint64(lag / r.host.config.Tick)
 }
 
 // lagsTooFar says that with more entries, proposals and fresh reads would soon be given up on. Their callers would send

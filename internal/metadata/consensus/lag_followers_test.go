@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -38,6 +40,52 @@ func TestFollowersThatApplySlowlyAreNotLeftEverFurtherBehind(t *testing.T) {
 		c.onLoop(n, func() { none = c.host(n).replica(1).holdBack == 0 })
 		return none
 	})
+}
+
+// None of the backlog is old in this time. Unchecked, it would come to some 40 s of work.
+func TestALeaderDoesNotPileUpWorkForItsFollowersBeforeAnyOfItIsOld(t *testing.T) {
+	const effort, slower = 10 * time.Millisecond, 10
+	c := newCluster(t, 3, Config{})
+	c.found(1, 1, 2, 3)
+	c.verify(1, 1, 2, 3)
+	leader := c.leader(1)
+	for n := 1; n <= 3; n++ {
+		c.nodes[n].effort.Store(int64(slower * effort))
+		defer c.nodes[n].effort.Store(0)
+	}
+	c.nodes[leader].effort.Store(int64(effort))
+	commands := 0
+	for began := time.Now(); time.Since(began) < toleratedLag; commands++ {
+		c.commit(1, 1, 0)
+	}
+	if work := time.Duration(commands) * slower * effort; work > 4*toleratedLag {
+		t.Errorf("in %v the leader gave its followers %v of work", toleratedLag, work)
+	}
+}
+
+func TestAFollowerWhoseLoopMissesTicksReportsAllOfItsLag(t *testing.T) {
+	const missed = 25
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	n, _ := others(s.leader(1))
+	release := s.hangApplies(n)
+	defer release()
+	s.commit(1, 1, 0, n)
+	r := s.host(n).replica(1)
+	var counted uint64
+	s.eventually("the follower lags", func() bool {
+		s.onLoop(n, func() { counted = r.lagTicks() })
+		return counted > 0
+	})
+	var reported uint64
+	s.inside(n, func(r *replica) {
+		time.Sleep(missed * testTick)
+		to := r.host.loop.peer(id(1 + n%3).Peer())
+		r.send(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), To: new(uint64(id(1 + n%3)))})
+		reported = to.control.messages[len(to.control.messages)-1].LagTicks
+	})
+	if reported < missed {
+		t.Fatalf("it reports a lag of %d ticks after a pause of %d", reported, missed)
+	}
 }
 
 func TestALeaderHoldsBackOnlyForTheLagOfAMajorityOfThoseThatReport(t *testing.T) {

@@ -37,7 +37,8 @@ func TestALeaderThatLagsBeyondAnyAnswerTakesNoMoreEntries(t *testing.T) {
 }
 
 func TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp(t *testing.T) {
-	c := newCluster(t, 3, Config{})
+	// Eight of its commands may be in flight. Four are exactly sickTicks of work, which their age may never reach.
+	c := newCluster(t, 3, Config{MaxLogBytes: 4 << 20})
 	c.found(1, 1, 2, 3)
 	c.verify(1, 1, 2, 3)
 	slow := c.leader(1)
@@ -54,6 +55,50 @@ func TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp(t *testing.
 	c.commit(1, 5, 0, slow)
 	c.nodes[slow].effort.Store(0)
 	c.verify(1, slow, quick)
+}
+
+// Four commands, each a batch of a quarter of sickTicks, on a clock that the test drives.
+func TestALeaderHandsOverAsSoonAsItsBacklogIsOldEnough(t *testing.T) {
+	s := newStillStage(t, 3, 1, 2, 3)
+	s.stop(3)
+	r := s.host(1).replica(1)
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	await := func(what string, holds func() bool) {
+		s.eventually(what, func() (held bool) {
+			s.onLoop(1, func() { held = holds() })
+			return held
+		})
+	}
+	last := s.lastIndex(1) + 4
+	for range 4 {
+		s.begin(1, 1, maxApplyBytes)
+	}
+	await("the commands are committed", func() bool { return r.commit == last })
+	for age := range sickTicks + 1 {
+		must(t, s.host(1).log.Wait())
+		await("the follower reports", func() bool { return r.follower(id(2)).report.until >= r.host.loop.ticks+reportTicks-heartbeatTicks })
+		var begun bool
+		s.inside(1, func(r *replica) {
+			r.host.loop.tick()
+			begun = r.raft.BasicStatus().LeadTransferee != 0
+		})
+		if begun != (age == sickTicks) {
+			t.Fatalf("with a backlog of %d ticks it hands over: %v", age, begun)
+		}
+		if next := r.applied.Load() + 1; age%(sickTicks/4+1) == sickTicks/4 {
+			// The loop hands out the next batch, so while that is held just one is applied.
+			s.onLoop(1, func() {
+				r.applying.Unlock()
+				defer r.applying.Lock()
+				for r.applied.Load() < next && r.stopped() == nil {
+					time.Sleep(time.Millisecond)
+				}
+			})
+			await("the batch has ended", func() bool { return r.seen.Index == next })
+		}
+	}
+	s.eventually("the other leads", func() bool { return s.status(2, 1).Leader == id(2) })
 }
 
 func TestAFreshReadOutlastsABacklogAtWhichProposalsAreRefused(t *testing.T) {

@@ -135,6 +135,7 @@ func (l *loop) tick() {
 	for r := range l.awake {
 		r.do(func() { r.tick(now) })
 	}
+	l.host.stretch.tickedAt.Store(&now)
 	l.tickPeers()
 }
 

@@ -105,7 +105,7 @@ func (r *replica) send(m *raftpb.Message) {
 		out.Entries = wireEntries(m.GetEntries())
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
-		out.TroubleTicks, out.LagTicks = r.recentTrouble(), r.lagTicks()
+		out.TroubleTicks, out.LagTicks = r.recentTrouble(), r.reportedLag()
 	}
 	if r.tellsStarts(m) {
 		out.Starts = r.host.startsOf(r.seen)
@@ -275,7 +275,9 @@ func (r *replica) hear(m *consensuspb.Message) {
 		r.stepResponse(raftMessage(m))
 	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:
 		r.rouse()
-		r.quietTicks = 0
+		if r.quietTicks = 0; kind == raftpb.MsgPreVote && r.keepsTurn(m) {
+			return
+		}
 		r.step(raftMessage(m))
 		r.hearCommit(m)
 	}

@@ -38,6 +38,7 @@ type replica struct {
 	applied  atomic.Uint64
 	wanted   atomic.Uint64 // a follower that is catching up needs the entries after this one
 	fed      atomic.Uint64
+	headway  headway
 	inFlight load
 	digests  digests
 	statusMu sync.Mutex

@@ -14,6 +14,8 @@ const stretchFactor = 16
 
 type stretch struct {
 	until atomic.Pointer[time.Time] // it is asked for until then
+	// tickedAt is when the loop's last whole tick began. A loop that is held up cannot ask again, so time is counted by that.
+	tickedAt atomic.Pointer[time.Time]
 	// held lasts until the log is short again, so that no entry is refused meanwhile.
 	held atomic.Bool
 	// strandedBytes are entries that cannot go while a replica that has stopped for good is here. They do not count against the limit.
@@ -31,7 +33,7 @@ func (r *replica) stretchFor(f *follower, p tracker.Progress) {
 
 // aimedLogBytes returns the limit that the reclaimer, which alone calls it, should work to.
 func (h *Host) aimedLogBytes() int64 {
-	if until := h.stretch.until.Load(); until != nil && time.Now().Before(*until) {
+	if now, until := h.stretch.tickedAt.Load(), h.stretch.until.Load(); until != nil && (now == nil || now.Before(*until)) {
 		h.stretch.held.Store(true)
 		return h.logLimit()
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // When a leader's process ends its links break, and its followers need not wait out an election's time-out. Each forgets
@@ -18,22 +20,44 @@ const (
 type succession struct {
 	term  uint64
 	ticks int
+	// until is the tick of the loop at which a turn that has begun ends.
+	until uint64
 }
 
 func (r *replica) tickSuccession() {
 	switch {
+	case r.role == raft.StatePreCandidate:
+		r.turn.ticks = 0
 	case r.role != raft.StateFollower:
 		r.turn = succession{}
 	case r.leader != 0:
 		r.turn = succession{}
 		if r.silentTicks > heartbeatTicks && r.host.loop.peer(r.leader.Peer()).suspect {
 			others := slices.DeleteFunc(slices.Clone(r.seen.Voters), func(id uint64) bool { return id == uint64(r.leader) })
-			r.turn = succession{r.term, firstTurnTicks + turnTicks*max(0, slices.Index(others, uint64(r.id)))}
+			r.turn = succession{term: r.term, ticks: firstTurnTicks + turnTicks*max(0, slices.Index(others, uint64(r.id)))}
 			_ = r.raft.ForgetLeader() // It cannot fail.
 		}
 	case r.turn.ticks > 0 && r.turn.term == r.term:
 		if r.turn.ticks--; r.turn.ticks == 0 {
+			r.turn.until = r.host.loop.ticks + electionTicks/2
 			_ = r.raft.Campaign() // It cannot fail, and does nothing on a learner.
 		}
 	}
+}
+
+// keepsTurn hears a pre-vote, and reports whether to leave it unanswered. On a busy machine two turns can meet, and two
+// that grant each other's pre-vote split the vote. So of two with the same log the later in turn gives way, and one
+// that grants a pre-vote before its turn has come lets that pass.
+func (r *replica) keepsTurn(m *consensuspb.Message) bool {
+	s, theirs, mine := r.raft.BasicStatus(), position{m.LogTerm, m.Index}, position{r.lastTerm, r.last}
+	if r.turn.term != s.GetTerm() || m.Term != r.turn.term+1 || theirs.before(mine) {
+		return false
+	}
+	r.turn.ticks = 0
+	if s.RaftState != raft.StatePreCandidate || r.host.loop.ticks >= r.turn.until || theirs != mine || m.From < uint64(r.id) {
+		return false
+	}
+	// The other may have been asked while it still believed in the leader.
+	_ = r.raft.Campaign() // It cannot fail.
+	return true
 }

@@ -38,6 +38,7 @@ type spares struct {
 	paths         []string
 	ready, wanted chan struct{}
 	full          atomic.Bool
+	refused       atomic.Bool // the last attempt to make one failed, for whatever reason
 }
 
 func (s *spares) count() int {
@@ -51,6 +52,7 @@ func (s *spares) add(path string) {
 	s.paths = append(s.paths, path)
 	s.mu.Unlock()
 	s.full.Store(false)
+	s.refused.Store(false)
 	signal(s.ready)
 }
 
@@ -79,12 +81,15 @@ func (l *Log) spareLoop() {
 		var retry <-chan time.Time
 		if l.spares.count() > 0 {
 			l.spares.full.Store(false)
+			l.spares.refused.Store(false)
 		} else if again, err := l.makeSpare(); again {
 			if errs.OutOfFiles(err) {
 				l.config.Log.Debug("the Raft log waits for a file descriptor", "error", err)
 			} else if !l.spares.full.Swap(true) {
 				l.config.Log.Warn("the Raft log cannot make its next segment", "error", err)
 			}
+			l.spares.refused.Store(true)
+			signal(l.spares.ready)
 			retry = time.After(roomPause)
 		} else if err != nil {
 			l.fail(err)
@@ -207,6 +212,17 @@ func (l *Log) awaitSpare() (string, error) {
 		}
 		if err := l.failure(); err != nil {
 			return "", err
+		}
+	}
+}
+
+// awaitWordOfSpare waits until there is a spare, or it is known that there can be none just now.
+func (l *Log) awaitWordOfSpare() {
+	for l.spares.count() == 0 && !l.spares.refused.Load() && l.failure() == nil {
+		select {
+		case <-l.spares.ready:
+		case <-l.closing:
+			return
 		}
 	}
 }

@@ -133,6 +133,10 @@ func (l *Log) store(frame []byte, mustSync bool, requests []request) error {
 	if int64(cap(frame)) <= l.config.SegmentBytes {
 		t.buffer = frame
 	}
+	// If the disk is full, the rest of this segment is all the room for votes. Entries must not use it up before that is known.
+	if t.end > l.current().bytes/4*3 {
+		l.awaitWordOfSpare()
+	}
 	// Room is left for a mark and a seal. A frame that no segment could hold makes its file grow.
 	if t.end+int64(len(frame))+2*frameHeaderBytes > l.current().bytes {
 		if err := l.rotate(); err != nil {
