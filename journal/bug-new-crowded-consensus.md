@@ -33,7 +33,7 @@ Each new test named so far fails without its fix.
 ## Faults of the tests
 
 **`TestGroupThatLosesOnlyItsLeaderDuringAPromotionElectsAnother` failed in its set-up, before any promotion.** `awaitAllInStep` ticks the leader by hand, and unlike a real tick did not wake the log.
-If the learner took 30 such ticks, an unwritten commit index made the leader sick, and it rightly handed over. The helper now waits for the log after each tick. `TestAStillStageKeepsItsLeaderWhileALearnerIsSlow` failed 4 of 6 times without that.
+If the learner took 30 such ticks, an unwritten commit index made the leader sick, and it rightly handed over. The helper now waits for the log after each tick. `TestAStillStageKeepsItsLeaderWhileALearnerIsSlow` failed 3 of 6 times without that.
 
 **`TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp` did not always make its leader sick.** Its log admitted four commands of 7.5 ticks each, and sickness begins at 30. In all ten failures examined, the lag had peaked at 29.
 It now admits eight. That alone would let a later hand-over pass, so `TestALeaderHandsOverAsSoonAsItsBacklogIsOldEnough` keeps the four, drives the clock, and requires the hand-over at tick 30 exactly.
