@@ -47,4 +47,12 @@ It now has the process to itself. Its tick, steps and bound are the same.
 - `TestALostAppendIsFoundThoughCommitsAreNotAnnounced`: node 2 won the first election, and the test takes node 1 for the leader. All three had caught up.
 - `TestFullDiskRefusesWritesServesReadsAndRecovers/for_the_tables`: both followers' tables found the disk full before the leader's. A leader with room and no majority that has any answers `unknown`, which is true, and the test waits for `full`.
 
-**Cost.** Writers are slowed to their followers' pace sooner. Each command that is applied reads the clock twice. A spare segment must be ready a quarter of a segment earlier, or appends wait. None of this was measured. No format changed.
+## A test of the gateway, unchanged
+
+Under the race detector `TestAChangeToAnAbsentFolderIsNotFoundInATransaction…` passes with four copies on one core, failed 7 of 16 times with eight, and 39 of 40 with twenty. Each failure is a true `unknown`:
+one entry took longer than the leader's 6.5 s or the gateway's 10 s, or the leader was silent for too long, and the test has no client to ask again. With eight it is always the search of the folder, whose entry plans a whole write and then searches as far again.
+Entries with a client's own changes [are not made smaller](bug-new-slow-pieces.md) when they are slow, since their size decides what is accepted. The search alone could be, under a new field of the entry. That was not tried.
+
+## Cost
+
+Writers are slowed to their followers' pace sooner. Each command that is applied reads the clock twice. A spare segment must be ready a quarter of a segment earlier, or appends wait. None of this was measured. No format changed.
