@@ -15,9 +15,6 @@ import (
 // if it may have come to name other files. Its second attempt cannot be overtaken: a commit is spilled, and a write to a transaction, or from
 // such a source, has the stores read all that it could name.
 
-// maxSlide bounds the versions that are read for the sources of one write.
-const maxSlide = 2000
-
 // moment is from before a question, as in a Commit.
 type moment struct {
 	head  *uint64
@@ -50,26 +47,24 @@ func (p *Publish) noteMoment(changes []*pb.Change) error {
 // sendOvertaken makes the second attempt at a write to a transaction, or from a source that slides. What has been committed since the first was
 // read or received for that. So an earlier attempt's reading serves too, and is named by the sources alone:
 // else each attempt would begin anew, at its own head.
-func (p *Publish) sendOvertaken(piece *pb.Commit, r *request, refused *pb.Result) (*pb.Result, error) {
-	sources, asked := &pb.ListReferences{}, &pb.ListReferences{}
+func (p *Publish) sendOvertaken(piece *pb.Commit, r *request) (*pb.Result, error) {
+	sources, asked, head := &pb.ListReferences{}, &pb.ListReferences{}, piece.GetAskedHead()
 	for _, c := range piece.Changes {
-		change, slide := c.Change, min(namespace.Slide(c), piece.GetAskedHead())
-		read := func(ref string) {
+		change, slide := c.Change, min(namespace.Slide(c), head)
+		read := func(ref string, through uint64) {
 			from := &varvepb.Copy{From: change.Path, FromRef: ref}
 			if !isRestore(c) {
 				from.From = change.GetCopy().From
 			}
-			asked.Changes = append(asked.Changes, &pb.Change{Change: &varvepb.Change{Recursive: change.Recursive, Op: &varvepb.Change_Copy{Copy: from}}})
-		}
-		if uint64(len(asked.Changes))+slide > maxSlide {
-			return refused, nil
+			copied := &varvepb.Change{Recursive: change.Recursive, Op: &varvepb.Change_Copy{Copy: from}}
+			asked.Changes = append(asked.Changes, &pb.Change{Change: copied, ThroughVersion: through})
 		}
 		if isRestore(c) || slides(c) {
-			read(cmp.Or(change.GetRestore().GetFromRef(), change.GetCopy().GetFromRef()))
+			read(cmp.Or(change.GetRestore().GetFromRef(), change.GetCopy().GetFromRef()), 0)
 			sources.Changes = append(sources.Changes, asked.Changes[len(asked.Changes)-1])
 		}
-		for back := range slide {
-			read(names.VersionRef(piece.GetAskedHead() - back))
+		if slide > 0 {
+			read(names.VersionRef(head-slide+1), head)
 		}
 	}
 	if _, err := p.confirmAs(r, sources, asked, true); err != nil {

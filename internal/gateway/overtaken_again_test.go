@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -86,7 +85,7 @@ func TestAWriteToABranchFromASlidingSourceEndsWhileTheHeadMoves(t *testing.T) {
 		commit()
 	}
 	var copies []*varvepb.Change
-	for i := range maxSlide/back + 1 {
+	for i := range 2000/back + 1 {
 		copies = append(copies, copyOf("z", fmt.Sprint("copy", i), false))
 		copies[i].GetCopy().FromRef = fmt.Sprint("~", back)
 	}
@@ -107,9 +106,7 @@ func TestAWriteToABranchFromASlidingSourceEndsWhileTheHeadMoves(t *testing.T) {
 		return err
 	}
 	must(t, write(copies[0]))
-	err := write(copies...)
-	knownbug.Expect(t, "overtaken-far-source", errs.Is(err, errs.Unavailable),
-		"a write to a branch whose sources span over 2,000 versions is refused for as long as other commits overtake it")
+	must(t, write(copies...))
 }
 
 func TestASmallCommitFromASlidingSourceCountsBackFromItsOwnVersion(t *testing.T) {

@@ -255,9 +255,9 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 	if !spills {
 		piece.Options = options
 		result, err := p.send(piece, r)
-		// A spill would count back from where it is staged, and not from the version that it gets.
+		// A spill would be refused whenever its source slid to other files.
 		if result.GetOvertaken() && (p.to.Transaction != "" || slices.ContainsFunc(piece.Changes, slides)) {
-			result, err = p.sendOvertaken(piece, r, result)
+			result, err = p.sendOvertaken(piece, r)
 		}
 		if err != nil || !result.TooLarge && (!result.Overtaken || p.to.Transaction != "") {
 			return r.conclude(p.ctx, result, err)

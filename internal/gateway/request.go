@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -85,8 +86,8 @@ func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result,
 		if err != nil || !result.Error.GetInProgress() {
 			return result, err
 		}
-		if result.SeekFrom > command.GetCommit().GetSeekFrom() && command.GetCommit() != nil {
-			command.GetCommit().SeekFrom = result.SeekFrom
+		if commit := command.GetCommit(); commit != nil && result.SeekFrom > commit.SeekFrom {
+			commit.SeekFrom, commit.SeekVersion = result.SeekFrom, cmp.Or(commit.SeekVersion, &result.SeekVersion)
 			continue
 		}
 		if result.Error.Code == errs.Unknown {

@@ -173,7 +173,9 @@ func (g *Gateway) hold(ctx context.Context, ns *clusterpb.Namespace, kind pb.Tra
 		return nil, err
 	}
 	begin := &pb.Begin{Kind: kind, Ref: ref, LifeMs: uint64(max(g.leaseLife, time.Second).Milliseconds()), Salt: rand.Uint64(), Holder: CallerOf(ctx)}
-	begin.ExactConditions = kind == pb.Transaction_KIND_SPILL
+	if kind == pb.Transaction_KIND_SPILL {
+		begin.ExactConditions, begin.WatchesSources, begin.WaitsForTwins = true, true, true
+	}
 	result, err := g.harmless(ctx, ns, &pb.Command{Op: &pb.Command_Begin{Begin: begin}})
 	if err != nil {
 		return nil, err

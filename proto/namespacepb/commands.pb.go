@@ -722,6 +722,8 @@ type Commit struct {
 	Unconfirmed *varvepb.Error `protobuf:"bytes,65,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// The `seek_from` of the last attempt's result.
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
+	// The `seek_version` of the first attempt's result. Entries up to format 3.10 lack this.
+	SeekVersion *uint64 `protobuf:"varint,355,opt,name=seek_version,json=seekVersion,proto3,oneof" json:"seek_version,omitempty"`
 	// For a client that has no request IDs, but names each call and keeps the name through its retries. The same changes
 	// under the same name are applied once.
 	Call    []byte   `protobuf:"bytes,155,opt,name=call,proto3" json:"call,omitempty"`
@@ -813,6 +815,13 @@ func (x *Commit) GetSeekFrom() string {
 		return x.SeekFrom
 	}
 	return ""
+}
+
+func (x *Commit) GetSeekVersion() uint64 {
+	if x != nil && x.SeekVersion != nil {
+		return *x.SeekVersion
+	}
+	return 0
 }
 
 func (x *Commit) GetCall() []byte {
@@ -929,7 +938,11 @@ type Begin struct {
 	// As in a Transaction. Only in older logs does a spill lack it.
 	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
 	// The name of the key in whose share it counts. Entries of format 2.10 lack this, as do those of a cluster without keys.
-	Holder        string `protobuf:"bytes,341,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder string `protobuf:"bytes,341,opt,name=holder,proto3" json:"holder,omitempty"`
+	// For a spill, and entries up to format 3.10 lack both. It is refused if a ref that it reads comes to name other files.
+	WatchesSources bool `protobuf:"varint,355,opt,name=watches_sources,json=watchesSources,proto3" json:"watches_sources,omitempty"`
+	// It does no work while a commit of the same changes waits ahead of it, though they have no key.
+	WaitsForTwins bool `protobuf:"varint,356,opt,name=waits_for_twins,json=waitsForTwins,proto3" json:"waits_for_twins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1045,20 @@ func (x *Begin) GetHolder() string {
 		return x.Holder
 	}
 	return ""
+}
+
+func (x *Begin) GetWatchesSources() bool {
+	if x != nil {
+		return x.WatchesSources
+	}
+	return false
+}
+
+func (x *Begin) GetWaitsForTwins() bool {
+	if x != nil {
+		return x.WaitsForTwins
+	}
+	return false
 }
 
 type CommitTransaction struct {
@@ -1721,9 +1748,11 @@ type Change struct {
 	// A condition in a transaction, whose own writes have no version: the path has a file with this etag.
 	IfEtag string `protobuf:"bytes,15,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
 	// The put is made of the parts of its object's upload. It is applied only if that is still open, and ends it.
-	Completes     bool `protobuf:"varint,110,opt,name=completes,proto3" json:"completes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Completes bool `protobuf:"varint,110,opt,name=completes,proto3" json:"completes,omitempty"`
+	// Only in ListReferences, for a copy from a numbered version: also what its source has in every later one, up to this.
+	ThroughVersion uint64 `protobuf:"varint,355,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -1803,6 +1832,13 @@ func (x *Change) GetCompletes() bool {
 		return x.Completes
 	}
 	return false
+}
+
+func (x *Change) GetThroughVersion() uint64 {
+	if x != nil {
+		return x.ThroughVersion
+	}
+	return 0
 }
 
 type Settle struct {
@@ -2222,6 +2258,8 @@ type Result struct {
 	Overtaken bool `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// With an error: a change to a folder, in a transaction, has found no file before this path. The request may be sent again to look on.
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
+	// The version in which it has looked.
+	SeekVersion uint64 `protobuf:"varint,355,opt,name=seek_version,json=seekVersion,proto3" json:"seek_version,omitempty"`
 	// For Advance: collection had more to do than one piece.
 	More bool `protobuf:"varint,7,opt,name=more,proto3" json:"more,omitempty"`
 	// For the command's `also_reserve`.
@@ -2314,6 +2352,13 @@ func (x *Result) GetSeekFrom() string {
 		return x.SeekFrom
 	}
 	return ""
+}
+
+func (x *Result) GetSeekVersion() uint64 {
+	if x != nil {
+		return x.SeekVersion
+	}
+	return 0
 }
 
 func (x *Result) GetMore() bool {
@@ -5452,7 +5497,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
 	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xea\x03\n" +
+	"\x02op\"\xa4\x04\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -5462,21 +5507,23 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aoptions\x18\a \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12 \n" +
 	"\vtransaction\x18\b \x01(\tR\vtransaction\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1b\n" +
-	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x13\n" +
+	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12'\n" +
+	"\fseek_version\x18\xe3\x02 \x01(\x04H\x00R\vseekVersion\x88\x01\x01\x12\x13\n" +
 	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x123\n" +
 	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12\x19\n" +
 	"\aawaited\x18\xc3\x01 \x01(\bR\aawaited\x12#\n" +
 	"\n" +
-	"asked_head\x18\xd9\x02 \x01(\x04H\x00R\taskedHead\x88\x01\x01\x12 \n" +
+	"asked_head\x18\xd9\x02 \x01(\x04H\x01R\taskedHead\x88\x01\x01\x12 \n" +
 	"\vasked_stamp\x18\xda\x02 \x01(\fR\n" +
-	"askedStampB\r\n" +
+	"askedStampB\x0f\n" +
+	"\r_seek_versionB\r\n" +
 	"\v_asked_headJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
 	"protection\x18\x02 \x01(\tR\n" +
 	"protection\x124\n" +
-	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xc8\x02\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\x9b\x03\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -5487,7 +5534,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\x10 \x01(\x04R\freserveBytes\x12\x16\n" +
 	"\x06branch\x18\x11 \x01(\tR\x06branch\x12*\n" +
 	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\x12\x17\n" +
-	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\"\xf3\x01\n" +
+	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\x12(\n" +
+	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
+	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\"\xf3\x01\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -5525,7 +5574,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aRelieve\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"=\n" +
 	"\aChecked\x122\n" +
-	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\x84\x02\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xae\x02\n" +
 	"\x06Change\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12*\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x0e\n" +
@@ -5533,7 +5582,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06object\x18\r \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12,\n" +
 	"\x05reuse\x18\x0e \x01(\x0e2\x16.varve.namespace.ReuseR\x05reuse\x12\x17\n" +
 	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\x12\x1c\n" +
-	"\tcompletes\x18n \x01(\bR\tcompletes\"\b\n" +
+	"\tcompletes\x18n \x01(\bR\tcompletes\x12(\n" +
+	"\x0fthrough_version\x18\xe3\x02 \x01(\x04R\x0ethroughVersion\"\b\n" +
 	"\x06Settle\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -5563,14 +5613,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xe2\x04\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\x86\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
 	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1d\n" +
 	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x12\x1b\n" +
-	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\x12\n" +
+	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\"\n" +
+	"\fseek_version\x18\xe3\x02 \x01(\x04R\vseekVersion\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x123\n" +
 	"\breserved\x18( \x01(\v2\x17.varve.namespace.ResultR\breserved\x12,\n" +
 	"\x05lease\x18\x04 \x01(\v2\x16.varve.namespace.LeaseR\x05lease\x12\x1d\n" +

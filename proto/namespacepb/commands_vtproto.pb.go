@@ -341,6 +341,10 @@ func (m *Commit) CloneVT() *Commit {
 			r.Unconfirmed = proto.Clone(rhs).(*varvepb.Error)
 		}
 	}
+	if rhs := m.SeekVersion; rhs != nil {
+		tmpVal := *rhs
+		r.SeekVersion = &tmpVal
+	}
 	if rhs := m.Call; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -416,6 +420,8 @@ func (m *Begin) CloneVT() *Begin {
 	r.Branch = m.Branch
 	r.ExactConditions = m.ExactConditions
 	r.Holder = m.Holder
+	r.WatchesSources = m.WatchesSources
+	r.WaitsForTwins = m.WaitsForTwins
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -755,6 +761,7 @@ func (m *Change) CloneVT() *Change {
 	r.Reuse = m.Reuse
 	r.IfEtag = m.IfEtag
 	r.Completes = m.Completes
+	r.ThroughVersion = m.ThroughVersion
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
 			r.Change = vtpb.CloneVT()
@@ -936,6 +943,7 @@ func (m *Result) CloneVT() *Result {
 	r.TooLarge = m.TooLarge
 	r.Overtaken = m.Overtaken
 	r.SeekFrom = m.SeekFrom
+	r.SeekVersion = m.SeekVersion
 	r.More = m.More
 	r.Reserved = m.Reserved.CloneVT()
 	r.Lease = m.Lease.CloneVT()
@@ -2983,6 +2991,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeekVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeekVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.AskedStamp) > 0 {
 		i -= len(m.AskedStamp)
 		copy(dAtA[i:], m.AskedStamp)
@@ -3245,6 +3260,30 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitsForTwins {
+		i--
+		if m.WaitsForTwins {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.WatchesSources {
+		i--
+		if m.WatchesSources {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.Holder) > 0 {
 		i -= len(m.Holder)
@@ -4094,6 +4133,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ThroughVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Completes {
 		i--
 		if m.Completes {
@@ -4576,6 +4622,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeekVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeekVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Overtaken {
 		i--
@@ -8656,6 +8709,9 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SeekVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeekVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8732,6 +8788,12 @@ func (m *Begin) SizeVT() (n int) {
 	l = len(m.Holder)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WatchesSources {
+		n += 3
+	}
+	if m.WaitsForTwins {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9060,6 +9122,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.Completes {
 		n += 3
 	}
+	if m.ThroughVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThroughVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9273,6 +9338,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.Overtaken {
 		n += 3
+	}
+	if m.SeekVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeekVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12548,6 +12616,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				m.AskedStamp = []byte{}
 			}
 			iNdEx = postIndex
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeekVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13018,6 +13106,46 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Holder = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchesSources", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WatchesSources = bool(v != 0)
+		case 356:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForTwins", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForTwins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14701,6 +14829,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Completes = bool(v != 0)
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThroughVersion", wireType)
+			}
+			m.ThroughVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThroughVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15983,6 +16130,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overtaken = bool(v != 0)
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekVersion", wireType)
+			}
+			m.SeekVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeekVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -142,6 +142,8 @@ type Header struct {
 	Working      []uint64      `protobuf:"varint,27,rep,packed,name=working,proto3" json:"working,omitempty"`
 	Committing   []uint64      `protobuf:"varint,28,rep,packed,name=committing,proto3" json:"committing,omitempty"`
 	StagedCommit *StagedCommit `protobuf:"bytes,29,opt,name=staged_commit,json=stagedCommit,proto3" json:"staged_commit,omitempty"`
+	// Rises with each removal of a snapshot, once some spill has needed to know.
+	SnapshotEpoch uint64 `protobuf:"varint,355,opt,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"`
 	// The clock that stamped the last entry, and the index of the last entry that another clock stamped (rule 7).
 	Clock           uint64 `protobuf:"fixed64,38,opt,name=clock,proto3" json:"clock,omitempty"`
 	OtherClockIndex uint64 `protobuf:"varint,39,opt,name=other_clock_index,json=otherClockIndex,proto3" json:"other_clock_index,omitempty"`
@@ -480,6 +482,13 @@ func (x *Header) GetStagedCommit() *StagedCommit {
 		return x.StagedCommit
 	}
 	return nil
+}
+
+func (x *Header) GetSnapshotEpoch() uint64 {
+	if x != nil {
+		return x.SnapshotEpoch
+	}
+	return 0
 }
 
 func (x *Header) GetClock() uint64 {
@@ -1869,7 +1878,11 @@ type Transaction struct {
 	// The condition of a spill's copy fails only while the copy has a source.
 	ExactConditions bool `protobuf:"varint,197,opt,name=exact_conditions,json=exactConditions,proto3" json:"exact_conditions,omitempty"`
 	// As in its Begin.
-	Holder        string `protobuf:"bytes,341,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder         string `protobuf:"bytes,341,opt,name=holder,proto3" json:"holder,omitempty"`
+	WatchesSources bool   `protobuf:"varint,355,opt,name=watches_sources,json=watchesSources,proto3" json:"watches_sources,omitempty"`
+	WaitsForTwins  bool   `protobuf:"varint,356,opt,name=waits_for_twins,json=waitsForTwins,proto3" json:"waits_for_twins,omitempty"`
+	// Set once a spill that watches its sources has one.
+	Sources       *Sources `protobuf:"bytes,357,opt,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2093,6 +2106,161 @@ func (x *Transaction) GetHolder() string {
 	return ""
 }
 
+func (x *Transaction) GetWatchesSources() bool {
+	if x != nil {
+		return x.WatchesSources
+	}
+	return false
+}
+
+func (x *Transaction) GetWaitsForTwins() bool {
+	if x != nil {
+		return x.WaitsForTwins
+	}
+	return false
+}
+
+func (x *Transaction) GetSources() *Sources {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+// Sources are the refs that a spill reads and that may come to name another version, or none.
+type Sources struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Listed []*Source              `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
+	// Some ref that moves with the head found no room in the list.
+	MoreMove bool `protobuf:"varint,2,opt,name=more_move,json=moreMove,proto3" json:"more_move,omitempty"`
+	// If some snapshot found none: the header's `snapshot_epoch` then.
+	SnapshotEpoch uint64 `protobuf:"varint,3,opt,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"`
+	// How many versions its last piece left to look at.
+	Behind        uint64 `protobuf:"varint,4,opt,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sources) Reset() {
+	*x = Sources{}
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sources) ProtoMessage() {}
+
+func (x *Sources) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sources.ProtoReflect.Descriptor instead.
+func (*Sources) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Sources) GetListed() []*Source {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *Sources) GetMoreMove() bool {
+	if x != nil {
+		return x.MoreMove
+	}
+	return false
+}
+
+func (x *Sources) GetSnapshotEpoch() uint64 {
+	if x != nil {
+		return x.SnapshotEpoch
+	}
+	return 0
+}
+
+func (x *Sources) GetBehind() uint64 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
+}
+
+type Source struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ref   string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	// What the spill has read is the same in all that the ref has named, up to this.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Each path that it has read, with a NUL after it, begins with one of these.
+	Prefixes      [][]byte `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Source) Reset() {
+	*x = Source{}
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Source) ProtoMessage() {}
+
+func (x *Source) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Source.ProtoReflect.Descriptor instead.
+func (*Source) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Source) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *Source) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Source) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 type Job struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *varvepb.Change        `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
@@ -2110,7 +2278,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2290,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2303,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -2193,7 +2361,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2373,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2386,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -2274,7 +2442,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2454,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2467,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Intent) GetFile() *File {
@@ -2404,7 +2572,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2584,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2597,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -2492,7 +2660,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2672,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2685,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -2645,7 +2813,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2825,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2838,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -2700,7 +2868,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2880,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2893,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -2765,7 +2933,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2945,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2958,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -2818,7 +2986,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xff\r\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xa7\x0e\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -2870,7 +3038,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
 	"committing\x18\x1c \x03(\x04R\n" +
 	"committing\x12B\n" +
-	"\rstaged_commit\x18\x1d \x01(\v2\x1d.varve.namespace.StagedCommitR\fstagedCommit\x12\x14\n" +
+	"\rstaged_commit\x18\x1d \x01(\v2\x1d.varve.namespace.StagedCommitR\fstagedCommit\x12&\n" +
+	"\x0esnapshot_epoch\x18\xe3\x02 \x01(\x04R\rsnapshotEpoch\x12\x14\n" +
 	"\x05clock\x18& \x01(\x06R\x05clock\x12*\n" +
 	"\x11other_clock_index\x18' \x01(\x04R\x0fotherClockIndex\x12#\n" +
 	"\rtrouble_index\x18( \x01(\x04R\ftroubleIndex\x12!\n" +
@@ -2986,7 +3155,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06upkeep\x18\b \x01(\bR\x06upkeep\x12\x10\n" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
-	" \x01(\x04R\x0eforTransaction\"\xe7\a\n" +
+	" \x01(\x04R\x0eforTransaction\"\xef\b\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -3016,12 +3185,24 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04call\x18\x9b\x01 \x01(\fR\x04call\x123\n" +
 	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12*\n" +
 	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\x12\x17\n" +
-	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\"9\n" +
+	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\x12(\n" +
+	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
+	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\x123\n" +
+	"\asources\x18\xe5\x02 \x01(\v2\x18.varve.namespace.SourcesR\asources\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_SPILL\x10\x01\x12\x12\n" +
-	"\x0eKIND_READ_ONLY\x10\x02\"\xb8\x01\n" +
+	"\x0eKIND_READ_ONLY\x10\x02\"\x96\x01\n" +
+	"\aSources\x12/\n" +
+	"\x06listed\x18\x01 \x03(\v2\x17.varve.namespace.SourceR\x06listed\x12\x1b\n" +
+	"\tmore_move\x18\x02 \x01(\bR\bmoreMove\x12%\n" +
+	"\x0esnapshot_epoch\x18\x03 \x01(\x04R\rsnapshotEpoch\x12\x16\n" +
+	"\x06behind\x18\x04 \x01(\x04R\x06behind\"P\n" +
+	"\x06Source\x12\x10\n" +
+	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\xb8\x01\n" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -3099,7 +3280,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -3120,60 +3301,64 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Mark)(nil),                  // 16: varve.namespace.Mark
 	(*Lease)(nil),                 // 17: varve.namespace.Lease
 	(*Transaction)(nil),           // 18: varve.namespace.Transaction
-	(*Job)(nil),                   // 19: varve.namespace.Job
-	(*Waiter)(nil),                // 20: varve.namespace.Waiter
-	(*Intent)(nil),                // 21: varve.namespace.Intent
-	(*Fate)(nil),                  // 22: varve.namespace.Fate
-	(*Store)(nil),                 // 23: varve.namespace.Store
-	(*Outcomes)(nil),              // 24: varve.namespace.Outcomes
-	(*Key)(nil),                   // 25: varve.namespace.Key
-	(*Attempt)(nil),               // 26: varve.namespace.Attempt
-	(*varvepb.Settings)(nil),      // 27: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 28: varve.block.PackId
-	(*blockpb.Block)(nil),         // 29: varve.block.Block
-	(*Object)(nil),                // 30: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 31: varve.block.Pack
-	(*varvepb.Error)(nil),         // 32: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 33: varve.v1.CommitOptions
-	(*Upload)(nil),                // 34: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 35: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 36: varve.v1.RequestId
-	(*Completion)(nil),            // 37: varve.namespace.Completion
+	(*Sources)(nil),               // 19: varve.namespace.Sources
+	(*Source)(nil),                // 20: varve.namespace.Source
+	(*Job)(nil),                   // 21: varve.namespace.Job
+	(*Waiter)(nil),                // 22: varve.namespace.Waiter
+	(*Intent)(nil),                // 23: varve.namespace.Intent
+	(*Fate)(nil),                  // 24: varve.namespace.Fate
+	(*Store)(nil),                 // 25: varve.namespace.Store
+	(*Outcomes)(nil),              // 26: varve.namespace.Outcomes
+	(*Key)(nil),                   // 27: varve.namespace.Key
+	(*Attempt)(nil),               // 28: varve.namespace.Attempt
+	(*varvepb.Settings)(nil),      // 29: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 30: varve.block.PackId
+	(*blockpb.Block)(nil),         // 31: varve.block.Block
+	(*Object)(nil),                // 32: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 33: varve.block.Pack
+	(*varvepb.Error)(nil),         // 34: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 35: varve.v1.CommitOptions
+	(*Upload)(nil),                // 36: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 37: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 38: varve.v1.RequestId
+	(*Completion)(nil),            // 39: varve.namespace.Completion
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	27, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	29, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	2,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
-	28, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	29, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
-	30, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
-	28, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	31, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	31, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	29, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	30, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	31, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
+	32, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
+	30, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	33, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	33, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	31, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	11, // 9: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	12, // 10: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	11, // 11: varve.namespace.Pin.version:type_name -> varve.namespace.Version
 	18, // 12: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 13: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	19, // 14: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	32, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	33, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	34, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	30, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	26, // 19: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	35, // 20: varve.namespace.Job.change:type_name -> varve.v1.Change
-	20, // 21: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	36, // 22: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	35, // 23: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	3,  // 24: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	32, // 25: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	37, // 26: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	26, // 27: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 14: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	34, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	35, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	36, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	32, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	28, // 19: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	19, // 20: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	20, // 21: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	37, // 22: varve.namespace.Job.change:type_name -> varve.v1.Change
+	22, // 23: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	38, // 24: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	37, // 25: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	3,  // 26: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	34, // 27: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	39, // 28: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	28, // 29: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -3182,14 +3367,14 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[20].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

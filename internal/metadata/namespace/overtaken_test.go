@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -57,8 +56,8 @@ func TestALargeCommitCountsBackFromItsOwnVersion(t *testing.T) {
 	change.Change.GetCopy().FromRef = "~1"
 	s := b.spillUnread(change)
 	b.wantVersion(b.commit(put("other", "later")), 3)
-	s.vouch(s.question(true))
-	s.vouch(s.question(false))
-	knownbug.Expect(t, "large-counts-back-early", s.apply(s.commit).Outcome.GetVersion() == 4,
-		"a large commit from ~1 counts back from the version at which it was staged, though others have come since")
+	s.leadToRest(nil)
+	if e := s.apply(s.commit).Error; e.GetCode() != errs.Unavailable || !e.Settled || b.machine.header.Head != 3 {
+		t.Fatalf("got %v and version %d, for a copy from ~1 of a file that only ~2 has", e, b.machine.header.Head)
+	}
 }

@@ -2,7 +2,10 @@ package namespace
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -96,6 +99,10 @@ func (p *referencePage) addChanges(base tree, changes []*pb.Change) {
 
 // addChange reads what a plan would.
 func (p *referencePage) addChange(base tree, c *pb.Change) {
+	if c.GetThroughVersion() != 0 && c.Change.GetCopy() != nil {
+		p.addVersions(c)
+		return
+	}
 	change, source := c.GetChange(), base
 	if ref := sourceRef(change); ref != "" {
 		version, err := resolve(p.rows, p.header, ref)
@@ -124,6 +131,43 @@ func (p *referencePage) addChange(base tree, c *pb.Change) {
 		}
 	default:
 		p.add(sourcePath(change), source.file(sourcePath(change)))
+	}
+}
+
+// addVersions takes every file that a copy's source has had in a range of versions. It goes by the files, since the versions may be millions.
+// A page begins at a path and a birth, which stay the same if the file dies meanwhile.
+func (p *referencePage) addVersions(c *pb.Change) {
+	first, _ := names.ParseRef(sourceRef(c.Change))
+	since := treeAt(p.rows, p.header, p.header.Head)
+	since.at, since.withTombstones = min(first.Version, since.at), true
+	fromPath, digits, _ := strings.Cut(p.from, "\x00")
+	fromBirth, _ := strconv.ParseUint(digits, 10, 64)
+	addPath := func(path string) (room bool) {
+		born := fromBirth
+		at := func(birth uint64) string { return fmt.Sprint(path, "\x00", birth) }
+		if path != fromPath {
+			if born = 0; !p.add(at(0), nil) {
+				return false
+			}
+		}
+		for file := range since.lives(path, born) {
+			if file.Birth > c.ThroughVersion {
+				break
+			}
+			if !p.add(at(file.Birth), file) {
+				return false
+			}
+		}
+		return true
+	}
+	if !c.Change.GetRecursive() {
+		addPath(sourcePath(c.Change))
+		return
+	}
+	w := since.walk(sourcePath(c.Change), fromPath)
+	defer w.close()
+	for path := w.peek(); path != "" && addPath(path); path = w.peek() {
+		w.take(path)
 	}
 }
 
@@ -164,7 +208,8 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 		}
 		row := p.known.get(p.rows, file.Blocks[i].Sha256)
 		if row != nil && p.known.unreadPack(row.Pack).row == nil {
-			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, path)
+			name, _, _ := strings.Cut(path, "\x00") // See addVersions.
+			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, name)
 		}
 	}
 	return false

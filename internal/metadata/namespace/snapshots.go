@@ -67,6 +67,9 @@ func (s step) removeSnapshot(name string) *pb.Result {
 	snapshot.Deleted = true
 	s.batch.Put(textKey(tableSnapshots, name), snapshot)
 	s.header.Snapshots--
+	if s.header.SnapshotEpoch > 0 {
+		s.header.SnapshotEpoch++
+	}
 	s.unpin(snapshot.Version, false)
 	return succeeded(snapshot.Version)
 }

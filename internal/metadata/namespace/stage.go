@@ -83,6 +83,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		err = s.intend(lease, p)
 		for _, change := range commit.Changes {
 			s.claim(lease, change)
+			s.noteSource(t, change.Change)
 		}
 		s.complete(completed, 0)
 		s.recordCall(call, 0)
@@ -166,7 +167,7 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	defer w.close()
 	for next, first := w.peek(), w.peek(); next != ""; next = w.peek() {
 		if p.full(next, first) {
-			return &pb.Result{SeekFrom: string(search.mark([]byte(next))), Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
+			return &pb.Result{SeekFrom: string(search.mark([]byte(next))), SeekVersion: source.at, Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
 		}
 		if w.take(next) != nil {
 			return nil
@@ -175,6 +176,12 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	// A file may have moved to where the search had already been.
 	if sourceRef(change) == "" && lease.Transaction.Written > search.began {
 		return failed(errs.New(errs.Unavailable, "%s was written to while %q was being searched; nothing was applied", lease.Transaction.Ref, sourcePath(change)))
+	}
+	if commit.SeekVersion != nil {
+		searched := &pb.Source{Ref: sourceRef(change), Version: *commit.SeekVersion, Prefixes: [][]byte{prefixRead(change)}}
+		if !s.advanceSource(searched, source.at, s.budget()) || searched.Version != source.at {
+			return failed(errSourceMoved(searched))
+		}
 	}
 	return failed(errNoSuchPath(sourcePath(change)))
 }

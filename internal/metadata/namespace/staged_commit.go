@@ -99,11 +99,12 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 	if t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 {
 		return nil // Its fingerprint is not complete.
 	}
+	behind := s.watchSources(lease)
 	if result := s.prejudgeTransaction(lease, options); result != nil {
 		return result
 	}
 	b.until += (piecesPerEntry - 1) * s.pieceWork
-	if len(t.Jobs) > 0 || t.Intents*workPerIntent > uint64(piecesPerEntry*s.pieceWork) {
+	if behind > 0 || len(t.Jobs) > 0 || t.Intents*workPerIntent > uint64(piecesPerEntry*s.pieceWork) {
 		return nil
 	}
 	if done := s.check(l, lease, b); hasLost(l, t) {
@@ -222,7 +223,8 @@ func (s step) advanceStagedCommit() {
 	}
 	lease := s.leases.open[l.Lease]
 	t := lease.Transaction
-	if s.replan(lease, l); s.prejudgeTransaction(lease, t.Commit) != nil || len(l.Stale) > 0 {
+	caughtUp := s.gainOnSources(lease)
+	if s.replan(lease, l); s.prejudgeTransaction(lease, t.Commit) != nil || len(l.Stale) > 0 || !caughtUp {
 		return
 	}
 	switch done := s.check(l, lease, s.budget()); {

@@ -87,6 +87,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	t := &pb.Transaction{
 		Ref: refOf(s.header, prefix, s.header.TransactionsBegun), Kind: begin.Kind, Base: base, Pinned: []uint64{base},
 		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes, ExactConditions: begin.ExactConditions, Holder: begin.Holder,
+		WatchesSources: begin.WatchesSources, WaitsForTwins: begin.WaitsForTwins,
 	}
 	if t.Upload = begin.Upload; t.Upload != nil {
 		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.

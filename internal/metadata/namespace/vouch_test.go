@@ -9,7 +9,7 @@ import (
 
 // spillUnread is spill for a commit whose bytes the stores have yet to read.
 func (b *rig) spillUnread(changes ...*pb.Change) spilled {
-	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000}}}).Outcome.Transaction
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, WatchesSources: true}}}).Outcome.Transaction
 	b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Transaction: ref, Changes: changes}}}), 0)
 	commit := &pb.CommitTransaction{Transaction: ref, AskAgain: true, Unread: true}
 	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}

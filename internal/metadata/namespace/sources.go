@@ -1,0 +1,162 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A spill reads a ref when it is staged, and must do what a small commit would when it gets its version. By then ~1 or today's date
+// may name a later version, and a snapshot may have been removed. So it notes what it has read, and is published only by an entry
+// that finds those paths the same in the version that the ref then names. Else it is refused, and its client may send it again.
+
+// These bound a spill's row. Beyond them it is refused for more than it need be.
+const (
+	maxSources     = 16
+	maxPrefixes    = 16
+	maxPrefixBytes = 200
+)
+
+// noteSource follows the staging of a change.
+func (s step) noteSource(t *pb.Transaction, change *varvepb.Change) {
+	ref := sourceRef(change)
+	parsed, _ := names.ParseRef(ref)
+	if !t.WatchesSources || ref == "" || parsed.Numbered {
+		return
+	}
+	if t.Sources == nil {
+		t.Sources = &pb.Sources{}
+	}
+	all, moves := t.Sources, names.IsMoving(ref)
+	i := slices.IndexFunc(all.Listed, func(source *pb.Source) bool { return source.Ref == ref })
+	if i < 0 && len(all.Listed) < maxSources {
+		version, _ := resolve(s.rows, s.header, ref) // Its plan has just done the same.
+		i, all.Listed = len(all.Listed), append(all.Listed, &pb.Source{Ref: ref, Version: version})
+	}
+	switch {
+	case moves && i >= 0:
+		all.Listed[i].Prefixes = addPrefix(all.Listed[i].Prefixes, prefixRead(change))
+	case moves:
+		all.MoreMove = true
+	case i < 0 && all.SnapshotEpoch == 0:
+		s.header.SnapshotEpoch = max(s.header.SnapshotEpoch, 1)
+		all.SnapshotEpoch = s.header.SnapshotEpoch
+	}
+}
+
+// prefixRead is as in a Source.
+func prefixRead(change *varvepb.Change) []byte {
+	prefix := []byte(sourcePath(change))
+	if !change.Recursive {
+		prefix = append(prefix, 0)
+	}
+	return prefix[:min(len(prefix), maxPrefixBytes)]
+}
+
+// addPrefix shortens the one that is most like it, if there is no room.
+func addPrefix(prefixes [][]byte, prefix []byte) [][]byte {
+	nearest, longest := 0, 0
+	for i, other := range prefixes {
+		shared := 0
+		for shared < min(len(prefix), len(other)) && prefix[shared] == other[shared] {
+			shared++
+		}
+		if shared == len(other) {
+			return prefixes
+		}
+		if shared > longest {
+			nearest, longest = i, shared
+		}
+	}
+	if len(prefixes) < maxPrefixes {
+		return append(prefixes, prefix)
+	}
+	prefixes[nearest] = prefix[:longest]
+	return prefixes
+}
+
+// watchSources dooms a spill whose sources have changed. It comes after the last of its changes was staged, does a piece
+// of the looking, and returns how many versions that leaves.
+func (s step) watchSources(lease *pb.Lease) (behind uint64) {
+	t, b := lease.Transaction, s.budget()
+	if t.Sources == nil {
+		return 0
+	}
+	s.leases.renew(lease, s.header.LoggedMs)
+	for _, source := range t.Sources.Listed {
+		if ref, _ := names.ParseRef(source.Ref); ref.Snapshot != "" {
+			_, err := readSnapshot(s.rows, ref.Snapshot)
+			s.fail(lease, err)
+		} else if now, err := resolve(s.rows, s.header, source.Ref); err != nil {
+			s.fail(lease, err)
+		} else if s.advanceSource(source, now, b) {
+			behind += now - source.Version
+		} else {
+			s.fail(lease, errSourceMoved(source))
+		}
+	}
+	if epoch := t.Sources.SnapshotEpoch; t.Sources.MoreMove && t.Base != s.header.Head || epoch != 0 && epoch != s.header.SnapshotEpoch {
+		s.fail(lease, errs.New(errs.Unavailable,
+			"the commit reads over %d refs, and some may have changed while it was carried out; nothing was applied. Name their versions", maxSources))
+	}
+	return behind
+}
+
+// gainOnSources is for the spill whose turn it is, and reports whether it has caught up. It must not keep that turn for ever.
+func (s step) gainOnSources(lease *pb.Lease) (caughtUp bool) {
+	behind, all := s.watchSources(lease), lease.Transaction.Sources
+	if all == nil {
+		return true
+	}
+	if all.Behind > 0 && behind >= all.Behind {
+		s.fail(lease, errs.New(errs.Unavailable,
+			"a ref that the commit reads moves on faster than it can be followed; nothing was applied. Name its version"))
+	}
+	all.Behind = behind
+	return behind == 0
+}
+
+// advanceSource goes on towards a version, and reports whether those that it has passed are known to leave the source's paths alone.
+// It passes at least one, unless that is still being folded, and so does not yet list its changes.
+func (s step) advanceSource(source *pb.Source, to uint64, b budget) (same bool) {
+	if to == source.Version {
+		return true
+	}
+	if to < source.Version || source.Version < s.header.Oldest {
+		return false
+	}
+	s.saveHistory()
+	versions := &versionReader{rows: s.rows}
+	for first := true; source.Version < to && (first || !b.spent()); first = false {
+		next := source.Version + 1
+		if next == s.header.StagedCommit.GetVersion() {
+			break
+		}
+		version := versions.read(next)
+		if slices.ContainsFunc(source.Prefixes, func(prefix []byte) bool { return s.changesUnder(next, version, prefix) }) {
+			return false
+		}
+		source.Version = next
+	}
+	return true
+}
+
+// changesUnder reports whether a version has changed a path that a Source's prefix stands for.
+func (s step) changesUnder(number uint64, version *pb.Version, prefix []byte) bool {
+	under := func(path string) bool { return bytes.HasPrefix([]byte(path+"\x00"), prefix) }
+	if listed := version.GetListed(); len(listed) > 0 {
+		return slices.ContainsFunc(listed, func(changed *pb.Changed) bool { return under(changed.Path) })
+	}
+	rows := s.rows.Scan(numberTextKey(tableVersions, number, bytes.TrimSuffix(prefix, []byte{0})), historyKey(number))
+	defer rows.Close()
+	return rows.Valid() && under(pathOf(rows, numberedBytes, 0))
+}
+
+func errSourceMoved(source *pb.Source) error {
+	return errs.New(errs.Unavailable, "%s meant version %d, and other commits have made it a later one, whose files may differ; nothing was applied. Name v%d to have those",
+		source.Ref, source.Version, source.Version)
+}

@@ -1,0 +1,359 @@
+package namespace
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+func copyAt(ref, from, to string) *pb.Change {
+	change := cp(from, to, false)
+	change.Change.Recursive, change.Change.GetCopy().FromRef = isFolder(from), ref
+	return change
+}
+
+func restoreAt(ref, folder string) *pb.Change {
+	return &pb.Change{Change: &varvepb.Change{Path: folder, Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: ref}}}}
+}
+
+func (s spilled) answerAtRest() *pb.Result {
+	s.leadToRest(nil)
+	return s.apply(s.commit)
+}
+
+// hashesUnder has a folder's files by the rest of their paths.
+func (b *rig) hashesUnder(folder string, version uint64) map[string]string {
+	rows := b.db.View(b.group)
+	defer rows.Close()
+	files, w := map[string]string{}, treeAt(rows, b.machine.header, version).walk(folder, "")
+	defer w.close()
+	for path := w.peek(); path != ""; path = w.peek() {
+		if file := w.take(path); file != nil {
+			files[strings.TrimPrefix(path, folder)] = string(file.Blocks[0].Sha256)
+		}
+	}
+	return files
+}
+
+func TestALargeCommitIsRefusedOnlyIfItsRefHasComeToNameOtherFiles(t *testing.T) {
+	for _, ref := range []string{"~0", "~1", "~2", "2999-01-01", "2999-01-01~1"} {
+		for _, c := range []struct {
+			change  *pb.Change
+			written []*pb.Change
+			code    string
+		}{
+			{copyAt(ref, "d/", "e/"), []*pb.Change{put("d/new", "later")}, errs.Unavailable},
+			{copyAt(ref, "d/", "e/"), []*pb.Change{del("d/a")}, errs.Unavailable},
+			{copyAt(ref, "d/", "e/"), thousandPuts("d/", "later"), errs.Unavailable},
+			{copyAt(ref, "d/", "e/"), []*pb.Change{put("d", "later"), put("dd/a", "later"), put("e/a", "later")}, ""},
+			{copyAt(ref, "d/", "e/"), slices.Concat(thousandPuts("c/", "later")[:50], thousandPuts("dd/", "later")[:50]), ""},
+			{copyAt(ref, "d/a", "e"), []*pb.Change{put("d/a", "later")}, errs.Unavailable},
+			{copyAt(ref, "d/a", "e"), append(thousandPuts("d/a", "later")[:50], put("d/a", "later")), errs.Unavailable},
+			{copyAt(ref, "d/a", "e"), thousandPuts("d/a", "later"), ""},
+			{restoreAt(ref, "d/"), []*pb.Change{put("d/a", "later")}, errs.Unavailable},
+			{restoreAt(ref, "d/"), []*pb.Change{put("c", "later")}, ""},
+		} {
+			b := newRig(t)
+			b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
+			pad := func() {
+				b.commit(put("other", "1"))
+				b.commit(put("other", "2"))
+			}
+			b.commit(put("d/a", "first"), put("d/b", "first"))
+			pad()
+			s := b.spillUnread(c.change.CloneVT())
+			b.wantVersion(b.commit(cloneChanges(c.written)...), 4)
+			pad()
+			if b.restart(); s.answerAtRest().Error.GetCode() != c.code {
+				t.Errorf("%v, overtaken by %v, got %v, want %q", c.change, c.written[0].Change, s.answerAtRest(), c.code)
+			}
+		}
+	}
+}
+
+func cloneChanges(changes []*pb.Change) []*pb.Change {
+	return (&pb.Commit{Changes: changes}).CloneVT().Changes
+}
+
+func TestALargeCommitFromARelativeRefEndsInABusyFolder(t *testing.T) {
+	b := newRig(t)
+	b.commit(put("d/a", "first"))
+	b.commit(put("d/a", "second"))
+	s := b.spillUnread(restoreAt("~1", "d/"))
+	b.commit(put("d/a", "third"))
+	knownbug.Expect(t, "large-from-a-moving-ref", s.answerAtRest().Error.GetCode() == errs.Unavailable,
+		"a large commit from ~1 is refused, and not planned again, when that comes to name other files")
+}
+
+func TestALargeCommitOfAnOlderLogKeepsTheSourceThatItBeganWith(t *testing.T) {
+	b := newRigWithAFolder(t)
+	b.commit(put("a/1", "second"))
+	s := b.spill(copyAt("~1", "a/", "b/"))
+	b.commit(put("other", "later"))
+	b.wantVersion(s.answerAtRest(), 4)
+}
+
+// Its pieces come at different heads, and it is small enough to commit at once.
+func TestThePiecesOfALargeCommitDoNotMixTwoVersionsOfOneRef(t *testing.T) {
+	b := newRig(t)
+	b.commit(put("a", "first"), put("b", "first"))
+	b.commit(put("a", "second"), put("b", "second"))
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, WatchesSources: true}}}).Outcome.Transaction
+	b.writeBounded(ref, copyAt("~1", "a", "copy/a"))
+	b.commit(put("other", "later"))
+	b.writeBounded(ref, copyAt("~1", "b", "copy/b"))
+	b.wantCode(b.commitBounded(ref).Error, errs.Unavailable)
+}
+
+func TestALargeCommitDoesNotOutliveItsSnapshot(t *testing.T) {
+	const many = maxSources + 4
+	for _, c := range []struct {
+		read, removed int
+		code          string
+	}{{1, 0, errs.NotFound}, {1, 1, ""}, {many, 0, errs.NotFound}, {many, many - 1, errs.Unavailable}, {many, -1, ""}} {
+		b := newRig(t)
+		b.commit(put("d/a", "first"))
+		var copies []*pb.Change
+		for i := range many {
+			b.snapshot(fmt.Sprint("s", i), "")
+			copies = append(copies, copyAt(fmt.Sprint("s", i), "d/", fmt.Sprint(i, "/")))
+		}
+		s := b.spillUnread(copies[:c.read]...)
+		b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_DeleteSnapshot{DeleteSnapshot: &pb.DeleteSnapshot{Name: fmt.Sprint("s", c.removed)}}})
+		b.commit(put("d/a", "later"))
+		if b.restart(); s.answerAtRest().Error.GetCode() != c.code {
+			t.Errorf("%+v got %v", c, s.answerAtRest())
+		}
+	}
+}
+
+func TestALargeCommitCatchesUpWithItsRefOrGivesUpItsTurn(t *testing.T) {
+	for rush, code := range map[int]string{1: "", 100: errs.Unavailable} {
+		b := newRig(t)
+		write := func(commits int) {
+			for range commits {
+				b.commit(put("other", fmt.Sprint(b.serial)))
+			}
+		}
+		b.commit(put("d/a", "first"))
+		write(1)
+		s := b.spillUnread(copyAt("~1", "d/", "e/"))
+		first := s.question(true)
+		write(500)
+		b.machine.pieceWork = 20
+		s.vouch(first)
+		for round := 0; b.machine.Progress().Urgent; round++ {
+			if write(rush); round == 200 {
+				t.Fatal("it keeps its turn")
+			}
+			b.apply(advancing())
+		}
+		b.wantCode(s.answerAtRest().Error, code)
+	}
+}
+
+// Other commits are small, large or still being folded, versions may expire, and there may be more refs and paths than a spill notes.
+func TestWhateverALargeCommitPublishesIsWhatItsRefsNameJustBefore(t *testing.T) {
+	db, published, refused := openTables(t), 0, 0
+	for seed := range uint64(150) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var settings *varvepb.Settings
+		if seed%5 == 0 {
+			settings = &varvepb.Settings{KeepVersions: new(uint64(22))}
+		}
+		b := rigWith(t, db, 7+seed, settings)
+		b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
+		history, folders := map[uint64]map[string]string{}, 1+rng.IntN(24)
+		note := func() {
+			history[b.machine.header.Head] = b.hashesUnder("in/", b.machine.header.Head)
+		}
+		write := func() {
+			folder := fmt.Sprint("in/", rng.IntN(20*folders), "/")
+			switch rng.IntN(4) {
+			case 0:
+				b.commit(thousandPuts(folder, fmt.Sprint(b.serial))[:2*maxListedChanges]...)
+			case 1:
+				b.spillUnread(copyAt("", "big/", folder))
+			default:
+				b.commit(put(folder+"a", fmt.Sprint(b.serial)))
+			}
+			note()
+		}
+		first := thousandPuts("big/", "first")[:40]
+		for i := range folders {
+			first = append(first, put(fmt.Sprint("in/", i, "/a"), "first"))
+		}
+		b.commit(first...)
+		for note(); b.machine.header.Head <= 20; {
+			write()
+		}
+		b.machine.pieceWork = 60
+		backs, copies := make([]uint64, folders), make([]*pb.Change, folders)
+		for i, refs := 0, []int{1, 3, 20}[rng.IntN(3)]; i < folders; i++ {
+			backs[i] = uint64(i % refs)
+			copies[i] = copyAt(fmt.Sprint("~", backs[i]), fmt.Sprint("in/", i, "/"), fmt.Sprint("out/", i, "/"))
+		}
+		s := b.spillUnread(copies...)
+		for writes := rng.IntN(20); b.apply(s.commit).Error.GetInProgress(); note() {
+			rows := b.db.View(b.group)
+			open := Questions(rows)
+			switch rows.Close(); {
+			case writes > 0 && rng.IntN(4) == 0:
+				writes--
+				write()
+			case len(open) > 0 && rng.IntN(2) == 0:
+				q := open[rng.IntN(len(open))]
+				s.vouch(&pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex})
+			default:
+				b.apply(advancing())
+			}
+		}
+		result := b.apply(s.commit)
+		if result.Error != nil {
+			b.wantCode(result.Error, errs.Unavailable)
+			refused++
+			continue
+		}
+		published++
+		want := map[string]string{}
+		for i, back := range backs {
+			for path, hash := range history[result.Outcome.Version-1-back] {
+				if strings.HasPrefix(path, fmt.Sprint(i, "/")) {
+					want[path] = hash
+				}
+			}
+		}
+		if !maps.Equal(b.hashesUnder("out/", result.Outcome.Version), want) {
+			t.Fatalf("seed %d: version %d has files that its refs did not name", seed, result.Outcome.Version)
+		}
+	}
+	if t.Logf("%d published, %d refused", published, refused); min(published, refused) < 20 {
+		t.Fatal("the seeds hardly reach one of the two")
+	}
+}
+
+func TestAFolderIsNotCalledEmptyIfItsRefSlidesBehindTheSearch(t *testing.T) {
+	for moves, code := range map[bool]string{true: errs.Unavailable, false: errs.NotFound} {
+		b := newRig(t)
+		b.commit(thousandPuts("d/", "first")[:50]...)
+		b.commit(wholeFolder(del("d/")))
+		if moves {
+			b.commit(put("d/z", "first"))
+			b.commit(cp("d/z", "d/!", true))
+		} else {
+			b.commit(put("other", "first"))
+		}
+		b.commit(thousandPuts("elsewhere/", "first")...)
+		command := b.request(three(), copyAt(map[bool]string{true: "~2", false: "~1"}[moves], "d/", "e/"))
+		commit := command.GetCommit()
+		commit.Transaction, b.machine.pieceWork = b.beginAs(pb.Transaction_KIND_LONG), 8
+		result := b.apply(command)
+		if result.SeekFrom == "" {
+			t.Fatalf("the search took one entry: %v", result)
+		}
+		commit.SeekVersion = &result.SeekVersion
+		for b.commit(put("other", "later")); result.SeekFrom != ""; result = b.apply(command) {
+			commit.SeekFrom = result.SeekFrom
+		}
+		b.wantCode(result.Error, code)
+	}
+}
+
+// Each write has a pack of its own, so there are several pages. The files die, and are folded, between them.
+func TestTheReferencesOfARangeOfVersionsAreAllItsFilesAndNoOthers(t *testing.T) {
+	for _, source := range []string{"d/", "d/0"} {
+		b := newRig(t)
+		b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
+		b.commit(thousandPuts("big/", "first")[:300]...)
+		b.commit(put("d/gone", "early"), put("d/stays", "early"))
+		b.commit(del("d/gone"))
+		for i := range 3 * maxPagePacks {
+			b.commit(put(fmt.Sprint("d/", i%2), fmt.Sprint(i)))
+		}
+		b.machine.pieceWork = 60
+		s := b.spill(copyAt("", "big/", "d/"))
+		for b.apply(s.commit).Error.GetInProgress() {
+			b.apply(advancing())
+		}
+		const first = 100
+		last, want, got := b.machine.header.Head, map[uint64]bool{}, map[uint64]bool{}
+		for version := uint64(first); version <= last; version++ {
+			for _, path := range []string{"d/0", "d/1", "d/stays", "d/299"} {
+				if answer := b.locate(names.VersionRef(version), path); answer.Error == nil && strings.HasPrefix(path, source) {
+					want[answer.Located.Places[0].Pack.Id.Number] = true
+				}
+			}
+		}
+		asked := &pb.ListReferences{Changes: []*pb.Change{copyAt(names.VersionRef(first), source, "")}}
+		asked.Changes[0].ThroughVersion = last
+		for more := true; more; {
+			page := b.ask(&pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}).References
+			for i, pack := range page.Packs {
+				if got[pack.Id.Number] = true; CheckKey(page.Paths[i]) != nil {
+					t.Fatalf("%q is no path", page.Paths[i])
+				}
+			}
+			more, asked.From, asked.FromBlock = page.More, page.From, page.FromBlock
+			b.commit(put("d/0", fmt.Sprint("later", b.serial)), del("d/stays"))
+			b.commit(put("d/stays", fmt.Sprint("later", b.serial)))
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("%s: got %d packs, want %d", source, len(got), len(want))
+		}
+	}
+}
+
+// attemptTwin is attemptCopy with neither a key nor a call.
+func (b *rig) attemptTwin() spilled {
+	begin := &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, WaitsForTwins: true}
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: begin}}).Outcome.Transaction
+	b.wantVersion(b.writeBounded(ref, wholeFolder(cp("a/", "b/", false))), 0)
+	commit := &pb.CommitTransaction{Transaction: ref, AskAgain: true}
+	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}}
+	b.wantCode(b.apply(s.commit).Error, errs.Unknown)
+	return s
+}
+
+// Its sender loses patience every ten entries, and sends it again.
+func TestRepeatsWithoutAKeyDoNotSlowTheFirstAndAreEachCarriedOut(t *testing.T) {
+	entriesToFirst := func(repeats int) (entries int) {
+		b := newRigWithAFolder(t)
+		attempts := []spilled{b.attemptTwin()}
+		for ; !awaitsVouch(b.machine.header.StagedCommit); entries++ {
+			if b.apply(advancing()); entries%10 == 0 && len(attempts) <= repeats {
+				attempts = append(attempts, b.attemptTwin())
+			}
+		}
+		b.nowMs += 10_000 // Far beyond the life of a lease.
+		b.leadToRest(nil)
+		for i, s := range attempts {
+			b.wantVersion(b.apply(s.commit), uint64(2+i))
+		}
+		b.wantFiles(2000)
+		return entries
+	}
+	if alone, repeated := entriesToFirst(0), entriesToFirst(20); repeated > alone+2 {
+		t.Errorf("the first attempt took %d entries, and %d alone", repeated, alone)
+	}
+}
+
+func TestARepeatUnderOneRequestIDLeavesNoWorkBehind(t *testing.T) {
+	b := newRigWithAFolder(t)
+	first, ref := b.attemptTwin(), b.beginAs(pb.Transaction_KIND_SPILL)
+	b.writeBounded(ref, wholeFolder(cp("a/", "b/", false)))
+	again := first.commit.CloneVT()
+	again.GetCommitTransaction().Transaction = ref
+	if !b.apply(again).Error.GetInProgress() || len(b.machine.header.Working) != 1 {
+		t.Fatalf("the namespace is at work on %v", b.machine.header.Working)
+	}
+	b.wantVersion(first.answerAtRest(), 2)
+}
