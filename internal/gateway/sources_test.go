@@ -34,18 +34,18 @@ func TestALargeCommitPublishesWhatItsRefNamesThenOrNothing(t *testing.T) {
 	r.wantFile("e/a", second)
 }
 
-// The sources slide over a file that is neither in the version that they named first nor in the newest.
+// One commit takes the sources to version 2. Another, after the second question, would take them to the rotten version 3.
 func TestSourcesThatAreFarBackAreReadWhereverTheySlide(t *testing.T) {
 	t.Parallel()
 	for _, rots := range []bool{true, false} {
 		t.Run(fmt.Sprint(rots), func(t *testing.T) {
 			t.Parallel()
-			r, old := newCopiesRig(t), random(wholeBlock)
-			for _, data := range [][]byte{random(100), old, random(100), random(100)} {
+			r, second, third := newCopiesRig(t), random(100), random(wholeBlock)
+			for _, data := range [][]byte{random(100), second, third, random(100)} {
 				r.put(Destination{}, "d/z", data)
 			}
 			if rots {
-				r.rotCopies(old[wholeBlock-100:])
+				r.rotCopies(third[wholeBlock-100:])
 			}
 			var copies []*varvepb.Change
 			for i := range 700 {
@@ -56,7 +56,7 @@ func TestSourcesThatAreFarBackAreReadWhereverTheySlide(t *testing.T) {
 			if !rots {
 				must(t, err)
 				must(t, r.merge("branch", ""))
-				r.wantFile("copy699", old)
+				r.wantFile("copy699", second)
 			} else if paths := errs.From(err, "").GetPaths(); len(paths) != 1 || paths[0].Path != "d/z" {
 				t.Fatalf("got %v for a copy of a rotten file", err)
 			}

@@ -102,12 +102,39 @@ func TestALargeCommitOfAnOlderLogKeepsTheSourceThatItBeganWith(t *testing.T) {
 	b.wantVersion(s.answerAtRest(), 4)
 }
 
+func (b *rig) beginWatching() string {
+	return b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, WatchesSources: true}}}).Outcome.Transaction
+}
+
+func TestAVersionThatIsNotYetFoldedIsNotTakenToHaveChangedNothing(t *testing.T) {
+	b := newRigWithAFolder(t)
+	b.commit(put("b/999", "first"))
+	ref := b.beginWatching()
+	b.writeBounded(ref, copyAt("~0", "b/999", "copy"))
+	for s := b.spill(wholeFolder(cp("a/", "b/", false))); b.apply(s.commit).Error.GetInProgress(); {
+		b.apply(advancing())
+	}
+	b.wantCode(b.commitBounded(ref).Error, errs.Unavailable)
+}
+
+func TestAVersionThatHasExpiredIsNotTakenToHaveChangedNothing(t *testing.T) {
+	b := rigWith(t, openTables(t), 7, &varvepb.Settings{KeepVersions: new(uint64(1))})
+	b.commit(put("a", "first"))
+	ref := b.beginWatching()
+	b.writeBounded(ref, copyAt("~0", "a", "copy"))
+	for _, path := range []string{"a", "other", "other"} {
+		b.commit(put(path, "later"))
+		b.apply(advancing())
+	}
+	b.wantCode(b.commitBounded(ref).Error, errs.Unavailable)
+}
+
 // Its pieces come at different heads, and it is small enough to commit at once.
 func TestThePiecesOfALargeCommitDoNotMixTwoVersionsOfOneRef(t *testing.T) {
 	b := newRig(t)
 	b.commit(put("a", "first"), put("b", "first"))
 	b.commit(put("a", "second"), put("b", "second"))
-	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, WatchesSources: true}}}).Outcome.Transaction
+	ref := b.beginWatching()
 	b.writeBounded(ref, copyAt("~1", "a", "copy/a"))
 	b.commit(put("other", "later"))
 	b.writeBounded(ref, copyAt("~1", "b", "copy/b"))
@@ -333,7 +360,12 @@ func TestRepeatsWithoutAKeyDoNotSlowTheFirstAndAreEachCarriedOut(t *testing.T) {
 				attempts = append(attempts, b.attemptTwin())
 			}
 		}
-		b.nowMs += 10_000 // Far beyond the life of a lease.
+		b.nowMs += 10_000 // Those in line must outlast their leases.
+		for _, lease := range b.machine.header.Committing {
+			if Idle(b.machine.leases.open[lease], b.nowMs) {
+				t.Fatal("a commit that waits is idle")
+			}
+		}
 		b.leadToRest(nil)
 		for i, s := range attempts {
 			b.wantVersion(b.apply(s.commit), uint64(2+i))
