@@ -42,8 +42,4 @@ A rollback, or a copy from `~N`, takes one more round, and such a copy joins no 
 
 The seeded model does not draw the new fields.
 
-## Still open
-
-- `large-counts-back-early`. A spill makes its source a number when it is staged, as it did in format 2.10. To count from its own version it would have to begin again after every other commit, or stop all writers for as long as it takes.
-  Neither was tried. `TestALargeCommitCountsBackFromItsOwnVersion` shows it.
-- `overtaken-far-source`. An overtaken write to a transaction is refused if its sources span over 2,000 versions in all. The end of `TestAWriteToABranchFromASlidingSourceEndsWhileTheHeadMoves` shows it.
+Two bugs that this left have their own files: [a large commit counted back from where it began](bug-new-large-counts-back-early.md), and [a write from far back never ended](bug-new-overtaken-far-source.md).
