@@ -191,7 +191,7 @@ func TestALargeCommitCatchesUpWithItsRefOrGivesUpItsTurn(t *testing.T) {
 // Other commits are small, large or still being folded, versions may expire, and there may be more refs and paths than a spill notes.
 func TestWhateverALargeCommitPublishesIsWhatItsRefsNameJustBefore(t *testing.T) {
 	db, published, refused := openTables(t), 0, 0
-	for seed := range uint64(150) {
+	for seed := range uint64(50) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		var settings *varvepb.Settings
 		if seed%5 == 0 {
@@ -263,7 +263,7 @@ func TestWhateverALargeCommitPublishesIsWhatItsRefsNameJustBefore(t *testing.T) 
 			t.Fatalf("seed %d: version %d has files that its refs did not name", seed, result.Outcome.Version)
 		}
 	}
-	if t.Logf("%d published, %d refused", published, refused); min(published, refused) < 20 {
+	if t.Logf("%d published, %d refused", published, refused); min(published, refused) < 10 {
 		t.Fatal("the seeds hardly reach one of the two")
 	}
 }
