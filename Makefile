@@ -105,7 +105,8 @@ faults: build
 PARTS ?= 1
 promise-check: build
 	scripts/need-promise-check.sh
-	seq $(PARTS) | xargs -P $(PARTS) -I % sh -c '.tools/python/bin/python lab/promise-check/check.py --varve bin/varve \
+	mkdir -p bin/shiftable && CGO_ENABLED=0 go run ./lab/processes/shiftable bin/shiftable
+	seq $(PARTS) | xargs -P $(PARTS) -I % sh -c '.tools/python/bin/python lab/promise-check/check.py --varve bin/varve --shiftable bin/shiftable/varve \
 		--seed $$(($(FIRST) + % - 1)) --part %/$(PARTS) $(FLAGS)'
 
 # Whole clusters on simulated time, network and disks, one for each seed and JOBS at once. A failure prints the command that

@@ -16,6 +16,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
+import newcomer
 from faults import KINDS
 from judge import COSTS, KNOWN_BUGS, PROMISES, judge
 from lies import self_test
@@ -33,6 +34,8 @@ def play(args):
     except (Exception, KeyboardInterrupt):
         run.rec["harness"].append(traceback.format_exc())
     run.close()
+    if args.newcomer:
+        run.loop(lambda: newcomer.follow_readme(run))
     with gzip.open(folder / "record.json.gz", "wt", compresslevel=1) as file:
         file.write(json.dumps(run.rec))
     return folder
@@ -50,7 +53,7 @@ def report(folder, args):
         for (what, _), found in [group for group in groups.items() if id(group[1][0]) not in shown][:6]:
             shown.update(map(id, found))
             label = f"KNOWN BUG {KNOWN_BUGS[promise, what][0]}:" if (promise, what) in KNOWN_BUGS else "COST" if (promise, what) in COSTS else "BREACH"
-            print(f"{label} {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:900]}")
+            print(f"{label} {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:2400 if promise == 'P35' else 900]}")
     never_failed = verdict.kinds - {(promise, breach["what"]) for promise, found in verdict.breaches.items() for breach in found}
     lies = [] if rec["harness"] or args.no_self_test else list(self_test(rec, never_failed, set(verdict.breaches)))
     doubts = rec["harness"] + [f"no {name}" for name in WORK if not rec["totals"].get(name)]
@@ -82,6 +85,9 @@ def report(folder, args):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--varve", type=os.path.abspath, help="the binary")
+    parser.add_argument("--shiftable", type=os.path.abspath, help="the same, built by lab/processes/shiftable, for clock_jump")
+    parser.add_argument("--other-build", type=os.path.abspath, help="a binary of the same data format, for two_builds (default: the shiftable one)")
+    parser.add_argument("--newcomer", action=argparse.BooleanOptionalAction, help="then follow the README in a clean clone of HEAD (default: in the first part of all kinds)")
     parser.add_argument("--seed", type=int, default=1, help="fixes the draws, but not the timing")
     parser.add_argument("--minutes", type=float, help="how long new faults begin (default: until each kind has been met once)")
     parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=" ".join(KINDS))
@@ -96,14 +102,19 @@ def main():
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     part, parts = map(int, args.part.split("/"))
+    if args.newcomer is None:
+        args.newcomer = part == 1 and args.faults is KINDS
     args.faults = [kind for kind in args.faults if kind not in args.without][part - 1::parts]
     if args.record:
         return report(args.record, args)
     if not args.varve:
         parser.error("give --varve or --record")
+    if not args.shiftable and {"clock_jump", "two_builds"} & set(args.faults):
+        parser.error("give --shiftable, or --without clock_jump two_builds")
     if not args.inside:  # All ports, firewall rules and mounts are those of namespaces that end with the run.
         os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv, "--inside"])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Nodes inherit this. The kernel hangs up on one that is paused when the shell that began the run ends.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = play(args)
     code = report(folder, args)

@@ -10,6 +10,7 @@ import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
@@ -82,6 +83,7 @@ class Node:
         self.zone, self.url, self.port = self.command[self.command.index("--zone") + 1], endpoint, urllib.parse.urlsplit(endpoint).port
         self.image, self.log = self.dir.with_suffix(".image"), self.dir.with_suffix(".log")
         self.group, self.ends, self.fd, self.child, self.removed = group, ends, None, None, False
+        self.build = None  # another binary, for its next start
         if disk:
             self.disk, self.dir = disk, disk.path / self.name
             self.dir.mkdir()
@@ -104,15 +106,26 @@ class Node:
         if not self.gone(30):
             how = "hung"
             self.send(signal.SIGQUIT)  # which logs its stacks
-        self.child.wait()
-        self.ends.append({"node": self.name, "how": how, "status": self.child.returncode, "t0": now(), "log": "" if how == "asked" else self.log.read_text()[-400:]})
+        self.watcher.join()
+        status, output = self.child.wait(), self.log.read_bytes()[self.log_began:].decode(errors="replace")
+        self.ends.append(self.life | {"how": how, "sent": int(sig), "may_end": self.removed, "status": status,
+                                      "signal": signal.strsignal(-status) if status < 0 else None, "log": output[-1500:]})
         self.fd = os.close(self.fd)
+
+    def watch(self, life):
+        """Notes when the process ends, which may be long before anybody looks. It leaves the status for `stop`."""
+        os.waitid(os.P_PID, life["pid"], os.WEXITED | os.WNOWAIT)
+        life.update(t0=now(), clock=time.strftime("%T"))
 
     def start(self, *flags):
         if self.fd is None:
             with open(self.log, "ab") as log:
-                self.child = subprocess.Popen([*self.command, "--dir", self.dir, "--listen", f"127.0.0.1:{self.port}", *flags], stdout=log, stderr=log, group=self.group)
-            self.fd = os.pidfd_open(self.child.pid)
+                self.log_began = log.tell()
+                self.child = subprocess.Popen([*self.command, "--dir", self.dir, "--listen", f"127.0.0.1:{self.port}", *flags],
+                                              executable=self.build, stdout=log, stderr=log, group=self.group)
+            self.fd, self.life = os.pidfd_open(self.child.pid), {"node": self.name, "pid": self.child.pid, "began": now()}
+            self.watcher = threading.Thread(target=self.watch, args=(self.life,), daemon=True)
+            self.watcher.start()
 
     def revive(self):
         """Has it run, whatever became of it. One that was removed joins again with an empty disk."""

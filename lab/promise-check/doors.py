@@ -149,11 +149,12 @@ class Locksmith(Client):
     def revoke(self, key):
         (*_, call), reply = self.until_answered("RevokeKey", name=key["name"], access_key=key["access_key"])
         if call["code"] == "ok":
+            key["unheard_by"] = reply.get("unheard_by", [])
             self.run.revoked.append((key, call["t1"]))
         return call | {"unheard_by": (reply or {}).get("unheard_by", [])}
 
     def try_revoked(self, key, since, node=None, **more):
-        self.rec["revoked"].append(call := self.read(key, "keep", node) | {"key": key["name"], "since": since, **more})
+        self.rec["revoked"].append(call := self.read(key, "keep", node) | {"key": key["name"], "since": since, "unheard_by": key["unheard_by"], **more})
         return call
 
     def at_rest(self):

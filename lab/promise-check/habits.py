@@ -52,6 +52,10 @@ class Historian(CommandJob):
             self.run.observe("P99", "a ref counts back from a fresh head", head <= got + back <= int(later["entries"][0]["version"]), [True], [head, got, back])
         date = (datetime.datetime.fromtimestamp(0, datetime.timezone.utc) + datetime.timedelta(milliseconds=moment)).isoformat(timespec="milliseconds")
         if min(times.values()) <= moment < max(times.values()) and (got := self.named(date)) is not None:
+            if got > head:  # A clock that has gone back since may have dated a newer version earlier.
+                if not (newer := self.rpc("Log", ref=f"v{got}", limit=1)[1]):
+                    return
+                times[got] = int(newer["entries"][0]["unix_ms"])
             self.run.observe("P99", "a date names the last version by then", got, [max(v for v, t in times.items() if t <= moment)], [date, times])
 
     def revert(self):

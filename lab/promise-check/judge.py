@@ -2,11 +2,12 @@
 import bisect
 import collections
 import itertools
+import signal
 
 from model import NEVER, SPACES, TXN_LIFE, Model, expected
 from wire import DOUBT, NO_ANSWER, REFUSALS
 
-PROMISES = [f"P{n}" for n in range(1, 101)]
+PROMISES = [f"P{n}" for n in range(1, 117)]
 REFUSE_WITHIN, ANSWER_WITHIN, MEMORY = 20, 75, 1536 << 20
 OLD_DISK_BREACHES = {"P1", "P12", "P13", "P15", "P33"}
 POWER_BREACHES = {"P1", "P2", "P3", "P6", "P13", "P16"}
@@ -17,8 +18,14 @@ NAME_IN_DOUBT = "a version reads by name and number alone, without its group and
 # Breaches that a right answer costs (docs/promise-list.md). Their promise is reported as broken, but only another breach fails a run.
 COSTS = {("P37", NAME_IN_DOUBT)}
 NAMED_GATEWAY = "a revoked key opens no gateway that is cut off from all, and that the revocation named as unheard"
+WAITS_FOR_A_VOTER = "a group with a connected majority goes on, though one voter is away and another has restarted"
+RESTARTED_ALONE = "a snapshot reads at the one replica that is left, though that has restarted"
 # Open bugs of the README by their exact symptoms, each with its name and the fault that must show it. They excuse nothing else.
-KNOWN_BUGS = {("P57", NAMED_GATEWAY): ("revoked-while-cut-off", "revoked_behind_a_cut")}
+KNOWN_BUGS = {
+    ("P57", NAMED_GATEWAY): ("revoked-while-cut-off", "revoked_behind_a_cut"),
+    ("P36", WAITS_FOR_A_VOTER): ("away-and-restarted", "away_and_restarted"),
+    ("P37", RESTARTED_ALONE): ("restarted-in-an-outage", "restarted_in_an_outage"),
+}
 
 
 class Verdict:
@@ -27,7 +34,7 @@ class Verdict:
     def __init__(self, rec):
         self.rec, self.checked, self.breaches = rec, collections.Counter(), collections.defaultdict(list)
         self.kinds, self.old_disks = set(), [f for f in rec["faults"] if f.get("lost")]
-        self.power_losses = [f for f in rec["faults"] if f["kind"] == "power_loss"]
+        self.power_losses = [f for f in rec["faults"] if f["kind"] in ("power_loss", "torn_writes")]
 
     def fault_at(self, t):
         return next((f for f in reversed(self.rec["faults"]) if f["t0"] <= t), {})
@@ -64,6 +71,17 @@ def stalled(rec, t0, t1):
     return any(begin < t1 and t0 < end for begin, end in rec.get("stalls", []))
 
 
+def ended_well(end):
+    """One that is sent a signal may just have been dying of something else, and one that may refuse to run may not crash instead."""
+    if end["status"] > 0:
+        return end["may_end"] and end["log"].rstrip().rpartition("\n")[2].startswith("varve: ")
+    if end["how"] != "asked":
+        return False
+    if end["sent"] == signal.SIGTERM:  # It takes the signal over before it writes its first line.
+        return end["status"] == 0 or end["status"] == -signal.SIGTERM and not end["log"]
+    return end["status"] == -end["sent"]
+
+
 def judge_cluster(rec, check):
     for seen in rec["observed"]:
         check(seen["promise"], seen["got"] in seen["allowed"], seen["what"], seen["t0"], seen["got"], seen["detail"])
@@ -74,6 +92,8 @@ def judge_cluster(rec, check):
             check("P34", code in REFUSALS | {"unknown", "ok"} and took <= REFUSE_WITHIN, "a refusal is explicit and timely", outage["t0"], code, took)
     for end in rec["ends"]:
         check("P35", end["how"] in ("asked", "removed"), "a node ends when it is asked, and only then", end["t0"], end)
+        if "sent" in end and end["how"] in ("asked", "removed"):
+            check("P35", ended_well(end), "a node ends by the signal that it was sent, or refuses to run and says why", end["t0"], end)
     peaks = collections.Counter(rec["peaks"])
     check("P44", not rec["totals"].get("digest_mismatches"), "digests agree", 0)
     check("P53", peaks["staged_share"] <= 1, "staged bytes stay under their cap", 0, peaks["staged_share"])
@@ -107,6 +127,9 @@ def judge_revoked(rec, check):
         apart = any(f["t0"] < call["t1"] and t - REVOKED_WITHIN < f["t1"] for f in rec["faults"] if f["kind"] not in CONNECTED)
         if t > call["since"] + REVOKED_WITHIN and (call.get("connected") or not apart) and not stalled(rec, t - REVOKED_WITHIN, t):
             check("P61", call["code"] == "denied", "a revoked key stops within 10 s", t, call)
+        told = call["node"] not in call.get("unheard_by", [call["node"]]) and call["since"] < t
+        if told and not any(call["node"] in f.get("lost", ()) and f["t0"] < call["t1"] and call["since"] < f["t1"] for f in rec["faults"]):
+            check("P101", call["code"] == "denied", "a gateway that a revocation did not name denies the key, under any fault", t, call)
         since = denied.get(who, NEVER)
         if since < t and not any(call["node"] in f.get("lost", ()) and f["t0"] < call["t1"] and since < f["t1"] for f in rec["faults"]):
             check("P61", call["code"] == "denied", "a gateway that has denied a key never takes it again", t, call)

@@ -21,6 +21,8 @@ def about_the_cluster(rec):
     yield "P34", {}, last(rec["outages"]), {"probes": [["unavailable", REFUSE_WITHIN + 1]] * 99}
     yield "P34", {}, last(rec["outages"]), {"probes": [["lost", 1]] * 99}
     yield "P35", {"ends": [end := last(rec["ends"], lambda e: e["how"] == "asked")]}, end, {"how": "by itself"}
+    for lie in [{"status": -11}, {"status": 2, "may_end": True, "log": "goroutine 1"}, {"how": "removed", "may_end": True, "status": -9}]:
+        yield "P35", {"ends": [end]}, end, lie
     yield "P44", {}, rec["totals"], {"digest_mismatches": 1}
     yield "P53", {}, rec["peaks"], {"staged_share": 1.01}
     yield "P54", {}, rec["peaks"], {"varve_log_bytes": 17 * rec["max_log"]}
@@ -34,6 +36,7 @@ def about_the_cluster(rec):
         yield "P46", {"layouts": [block], "emptied": [empty := {"node": "", "t0": 0, "t1": NEVER}]}, empty, {"node": block["nodes"][0]}
     if denial := last(rec["revoked"], lambda c: c["code"] == "denied"):
         yield "P61", {"revoked": [late := denial | LATE | {"connected": True}]}, late, {"code": "ok"}
+        yield "P101", {"revoked": [late := denial | LATE | {"unheard_by": []}], "faults": []}, late, {"code": "ok"}
         yield "P61", {"revoked": [denial, late := denial | LATE | {"since": NEVER}], "faults": []}, late, {"code": "ok"}
     life = last(rec["lives"], lambda x: x.get("version") == 1 and not x["stray"] and [c["code"] for c in x["delete"]] == ["ok"])
     if life:

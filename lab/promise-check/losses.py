@@ -12,12 +12,12 @@ from signal import SIGTERM
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob
 from faults import HEAL_WITHIN, fault, stop
-from judge import NAMED_GATEWAY
+from judge import NAMED_GATEWAY, WAITS_FOR_A_VOTER
 from load import Client, Job, put
 from model import KIB, MIB, content
 from rare import RareFault, rot
 from s3 import S3Job
-from wire import NO_ANSWER
+from wire import NO_ANSWER, now
 
 
 def fingerprint(folder):
@@ -186,10 +186,14 @@ class LossFault(RareFault):
         allowed = (self.admin.rpc("OkToStop", names=[restarted.name])[1] or {}).get("ok", False)
         restarted.stop(SIGTERM)
         restarted.start()
+        since = now()
         if "ok" in {code for code, _ in self.must_refuse([left, restarted])["probes"]}:
             return "the group went on"
         self.run.observe("P96", "ok-to-stop refuses what makes a group wait", allowed, [False], f"{away} {restarted}")
         self.await_problem("P96", "a group that waits names the voter", left, ["GROUP_WAITING"], self.ns, away.name)
+        client = Client(self.run, self.ns, left, 20)
+        any((call := client.list())["code"] == "ok" for _ in tries(since + 30 - now()))
+        self.run.observe("P36", WAITS_FOR_A_VOTER if call["code"] == "unavailable" else "a group that waits refuses as unavailable", call["code"], ["ok"], call)
         away.start()
         self.run.carry_on("P96", [left], [self.ns])
 
@@ -293,6 +297,12 @@ class LossFault(RareFault):
         call, _ = smith.holding(key, "keep", Job, node).rpc("List", ref="cited", prefix="k/")
         known = call["code"] == "ok" and node.name in revocation["unheard_by"]
         smith.expect("P57", NAMED_GATEWAY if known else "a revoked key opens no gateway that is cut off from all", call, "denied")
+        for other in smith.gateways:
+            smith.try_revoked(key, revocation["t1"], other, connected=True)
+        self.run.mend()  # The excuse ends with the cut.
+        since = now()
+        for _ in tries(12, .5):
+            smith.try_revoked(key, since, node, connected=True)
         return f"{node}"
 
     @fault

@@ -339,7 +339,7 @@ class RareFault(Fault):
         self.run.probe("P37", left, ns, lambda client: read(client, {"Varve-Namespace": f"{ns}={number}"})["code"] == "ok")
         reader = Client(self.run, ns, left, 30)
         for _ in tries(30):
-            if (known := "--namespace-id" in (call := read(reader)).get("message", "")) or call["code"] == "ok":
+            if (known := f"--namespace-id {ns}={number}" in (call := read(reader)).get("message", "") and call["code"] == "unavailable") or call["code"] == "ok":
                 break
         self.run.observe("P37", NAME_IN_DOUBT if known else "a version reads without its group and the root", call["code"], ["ok"], call)
         return f"{out}"

@@ -19,7 +19,7 @@ from doors import CommandJob, Locksmith, PythonJob, Tuner
 from faults import HEAL_WITHIN
 from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Visitor
 from load import Client, Job, Phoenix
-from losses import LossFault
+from machines import MachineFault
 from model import BUSY, FOLDERS, MIB, NEVER, SPACES, expected
 from s3 import S3Job
 from wire import NO_ANSWER, now
@@ -192,7 +192,7 @@ class Run:
         reader, size = Client(self, ns), 5 if ns == "stripe" else 3
         any(len((info := reader.insist("GetNamespace"))["replicas"]) == size and info["leader"] in info["replicas"] for _ in tries(30))
         followers = [self.nodes[name] for name in info["replicas"] if name != info["leader"]]
-        fault, self.cut_packets = LossFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
+        fault, self.cut_packets = MachineFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
         self.rec["faults"].append(entry := {"kind": kind, "ns": ns, "group": f"{fault.group}", "t0": now(), "clock": time.strftime("%T"), "t1": NEVER})
         try:
             detail = getattr(fault, kind)()
