@@ -1,4 +1,4 @@
-"""Jobs for the ways in which people use history, fsspec, trees, exports and the console. They run through every fault."""
+"""Jobs for the ways in which people use history, fsspec, trees, exports, the console and the API. They run through every fault."""
 import contextlib
 import datetime
 import functools
@@ -245,3 +245,74 @@ class Visitor(Locksmith):
         if call["code"] == "ok":
             self.run.observe("P85", "an upload is served in a sandbox", "sandbox" in got.get("Content-Security-Policy", ""), [True], call)
             self.note("get", re.search(r"at=(v\d+)", link)[1], call, path=path, span=[], got=[int(written), digest("keep", data)], at=None, via="P86")
+
+
+class Pedant(CommandJob):
+    """Holds the API to its small print, in a namespace that no model follows."""
+
+    def turn(self):
+        self.rng.choice([self.page_a_branch, self.page_a_branch, self.give_conditions, self.order_late, self.rewrite_meanwhile])()
+
+    def page_a_branch(self):
+        """All files of a folder grow in one write, between two pages that different gateways give."""
+        name, written = f"b{next(self.run.serial)}", self.rng.random() < .7
+
+        def write(size):
+            return Client(self.run, self.ns).rpc("Commit", transaction=name, changes=[put(f"{name}/{i}", f"1:{size}") for i in range(4)])[1] is not None
+        request = {"ref": name, "prefix": name + "/", "limit": 2}
+        if self.rpc("BeginTransaction", branch=name)[1] and write(1) and (page := self.rpc("List", **request)[1]):
+            if written:
+                write(2)
+            call, rest = Client(self.run, self.ns).rpc("List", **request, **{"from": page["next"]})
+            self.expect("P107", "a later page is a conflict only if it was written", call, "ok", *["conflict"] * written)
+            if rest:
+                self.run.observe("P107", "all pages of a branch are of one state", [int(f["size"]) for f in page["files"] + rest["files"]], [[1] * 4], call)
+        self.until_answered("AbortTransaction", transaction=name)
+
+    def give_conditions(self):
+        """Each is false, and in a place where it might be overlooked."""
+        path = f"/v1/files/{self.ns}/c{next(self.run.serial)}"
+        if not self.http("PUT", path, b"first")[1]:
+            return
+        old = "Thu, 01 Jan 1970 00:00:01 GMT"
+        for query, headers in [("?if_absent", {}), ("?if_version=0", {}), ("?if_head=0", {}), ("?if_version=", {}), ("?if_match=x", {}), ("?if_absent&if_absent=false", {}),
+                               ("", {"If-None-Match": "*"}), ("", {"If-Match": '"other"'}), ("", {"If-Unmodified-Since": old})]:
+            self.expect("P106", "a condition is obeyed or refused", self.http("PUT", path + query, b"second", headers)[0] | {"asked": [query, headers]}, "conflict", "invalid")
+        self.expect("P106", "a condition is obeyed or refused", self.http("GET", path, None, {"If-Match": '"other"'})[0], "conflict", "invalid")
+        self.run.observe("P111", "no node serves a request that names another cluster", self.http("PUT", path, b"third", {"Varve-Cluster": "0" * 32})[0]["code"] == "ok", [False], path)
+        if reply := self.http("GET", path)[1]:
+            self.run.observe("P106", "a write whose condition is false changes nothing", reply[1].decode(), ["first"], path)
+
+    def order_late(self):
+        """A right is given and taken back, and the first order then arrives again, at another gateway."""
+        smith = Locksmith(self.run, timeout=20)
+        if not (key := smith.new_key()):
+            return
+
+        def order(right, **epoch):
+            return Client(self.run, timeout=20).rpc("UpdateKey", name=key["name"], grants=[{"namespace": self.ns, "right": right}], **epoch)[0]
+        epochs = []
+        for right in ("WRITE", "READ"):
+            if (asked := order(right))["code"] != "conflict" or order(right, seen_epoch=asked["head"])["code"] != "ok":
+                break
+            epochs.append(asked["head"])
+        else:
+            self.expect("P110", "a late copy of an order undoes nothing", order("WRITE", seen_epoch=epochs[0]), "conflict")
+        smith.revoke(key)
+
+    def rewrite_meanwhile(self):
+        """A file goes from one letter to the next, front first, during its put. What is published, it held at one moment."""
+        path, size, step = f"m{next(self.run.serial)}", 2 << 20, 64 << 10
+        with self.folder() as folder, open(name := Path(folder, "f"), "w+b", buffering=0) as file:
+            file.write(b"a" * size)
+
+            def rewrite():
+                time.sleep(self.rng.random() * .15)
+                for at in range(0, size, step):
+                    os.pwrite(file.fileno(), b"b" * step, at)
+                    time.sleep(.001)
+            (call, _), _ = together(lambda: self.varve("put", name, f"varve://{self.ns}/{path}"), rewrite)
+        self.expect("P108", "a file that changes is published or invalid", call, "ok", "invalid")
+        if call["code"] == "ok" and (reply := self.http("GET", f"/v1/files/{self.ns}/{path}")[1]):
+            self.run.observe("P108", "what is published, the file held at one moment", len(reply[1]) == size and bool(re.fullmatch(b"b*a*", reply[1])), [True], path)
+        self.rpc("Commit", changes=[{"path": path, "delete": {"missing_ok": True}}])

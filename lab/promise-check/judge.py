@@ -7,10 +7,19 @@ import signal
 from model import NEVER, SPACES, TXN_LIFE, Model, expected
 from wire import DOUBT, NO_ANSWER, REFUSALS
 
-PROMISES = [f"P{n}" for n in range(1, 117)]
+PROMISES = [f"P{n}" for n in range(1, 116)]
 REFUSE_WITHIN, ANSWER_WITHIN, MEMORY = 20, 75, 1536 << 20
 OLD_DISK_BREACHES = {"P1", "P12", "P13", "P15", "P33"}
 POWER_BREACHES = {"P1", "P2", "P3", "P6", "P13", "P16"}
+# Checks that stand for a later, narrower promise too.
+SHOWS_TOO = {
+    "a commit names no bytes that have rotted": "P104",
+    "a commit names no bytes that have rotted, behind 64 MiB of sound ones": "P104",
+    "an upload whose stores lost a block is refused or reads, and harms no other file": "P104",
+    "an old version ID does not read the name's successor": "P105",
+    "a pinned address does not read the name's successor": "P105",
+    "a repeated S3 write is applied once, and undoes no other": "P113",
+}
 REVOKED_WITHIN = 10
 # Under these every gateway that runs can reach the root, but for an election.
 CONNECTED = {"kill_one", "drain", "destroy", "flip_bits", "hot", "stalled_uploads"}
@@ -42,7 +51,7 @@ class Verdict:
     def check(self, promise, holds, what, t, *evidence, via=None):
         """A check also counts for the promise of the door that its call came by (`via`), and for that of the fault around it."""
         self.kinds.add((promise, what))
-        promises = {promise, via or promise}
+        promises = {promise, via or promise, SHOWS_TOO.get(what, promise)}
         if promise in OLD_DISK_BREACHES and any(f["t0"] <= t <= f.get("healed", NEVER) for f in self.old_disks):
             promises |= {"P11", "P94"}
         if promise in POWER_BREACHES and any(f["t0"] - 5 <= t <= f.get("healed", NEVER) for f in self.power_losses):

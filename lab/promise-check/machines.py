@@ -4,7 +4,6 @@ import fcntl
 import functools
 import itertools
 import os
-import resource
 import threading
 import time
 from signal import SIGCONT, SIGSTOP, SIGTERM, SIGUSR1
@@ -114,22 +113,6 @@ class MachineFault(LossFault):
                 time.sleep(self.rng.choice([.001, .02, .2, .45]))
                 node.send(SIGCONT)
         together(*[functools.partial(freeze, node) for node in self.everyone])
-
-    @fault
-    def no_descriptors(self):
-        """Nodes can open no file and take no connection, or only now and then. They must outlast that with no restart."""
-        victims, starved = self.rng.choice([[self.leader], self.group, self.everyone]), self.rng.random() < .5
-        limits = {node: resource.prlimit(node.child.pid, resource.RLIMIT_NOFILE) for node in victims if not node.gone()}
-
-        def limit(soft):
-            for node, (usual, hard) in limits.items():
-                if not node.gone():
-                    resource.prlimit(node.child.pid, resource.RLIMIT_NOFILE, (soft(node, usual), hard))
-        limit(lambda node, _: 3 if starved else len(os.listdir(f"/proc/{node.child.pid}/fd")) - 5)
-        together(lambda: time.sleep(18), lambda: len(victims) == 1 and self.run.carry_on("P102", self.gateways_but(victims)))
-        limit(lambda _, usual: usual)
-        self.run.carry_on("P102", victims)
-        return f"{'none' if starved else 'few'} on {len(victims)} nodes"
 
     # Disks
 

@@ -17,7 +17,7 @@ import wire
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob, Tuner
 from faults import HEAL_WITHIN
-from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Visitor
+from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Pedant, Visitor
 from load import Client, Job, Phoenix
 from machines import MachineFault
 from model import BUSY, FOLDERS, MIB, NEVER, SPACES, expected
@@ -125,6 +125,7 @@ class Run:
         jobs += [(door(self, ns).turn, pause) for door, pause in [(CommandJob, 2), (PythonJob, .7)] for ns in BUSY[:2]]
         jobs += [(Crowd(self, "short").turn, 2), (Historian(self, "keep").count_back, 5), (Historian(self, "undone").revert, 2)]
         jobs += [(Exporter(self, "grown").turn, 20), (FsspecJob(self, "keep").turn, 1), (Gardener(self, "undone").turn, 5), (Visitor(self).turn, 4)]
+        jobs += [(Pedant(self, "undone").turn, 2)]
         return jobs + [(phoenix.live, .5), (phoenix.watch, .01), (phoenix.watch, .01), (self.scrape, 1), (self.tick, .01)]
 
     def loop(self, job, pause=None):
