@@ -83,7 +83,7 @@ def stalled(rec, t0, t1):
 def ended_well(end):
     """One that is sent a signal may just have been dying of something else, and one that may refuse to run may not crash instead."""
     if end["status"] > 0:
-        return end["may_end"] and end["log"].rstrip().rpartition("\n")[2].startswith("varve: ")
+        return end["may_end"] and any(line.startswith("varve: ") for line in end["log"].splitlines()[-2:])  # A line of advice may follow.
     if end["how"] != "asked":
         return False
     if end["sent"] == signal.SIGTERM:  # It takes the signal over before it writes its first line.
