@@ -178,6 +178,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
 - [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
 - [Bug. A later version could have an earlier time, and a date then named the wrong one](bug-new-crossed-times.md)
+- [Bug new. Tests of consensus failed in a crowd](bug-new-crowded-consensus.md)
 - [Bug. Without the root, `varve node ls` called dead nodes up](bug-new-dead-node-listed-as-up.md)
 - [Bug. A replica could forget that its rows were in doubt](bug-new-dispute-forgotten.md)
 - [Bug. Rows that are known to be in doubt are read](bug-new-disputed-rows-are-read.md)
@@ -197,6 +198,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. The test of idle groups counted an election that was due](bug-new-idle-test-beside-others.md)
 - [Bug. The root waited for ever for a node that came back as it was before it joined](bug-new-image-from-before-the-join.md)
 - [Bug. An upload just under the staging cap was told to try again for ever](bug-new-just-under-the-cap.md)
+- [Bug. A large commit read its ref when it began, and not at its version](bug-new-large-counts-back-early.md)
 - [Bug. `node rm` gave up a last copy that lay in a fallback](bug-new-last-copy-in-a-fallback.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
 - [Bug. A late `RevokeKey` by name revoked the name's next owner](bug-new-late-revocation-by-name.md)
@@ -213,6 +215,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. An upload of unknown size that outgrew the staging cap was told to try again](bug-new-outgrown-stream.md)
 - [Bug. A snapshot could be outrun for ever](bug-new-outrun-snapshot.md)
 - [Bug. The test of overload did not overload a quiet machine](bug-new-overload-test-on-a-quiet-machine.md)
+- [Bug. A write to a branch from far back never ended in a busy namespace](bug-new-overtaken-far-source.md)
 - [Bug. A rollback puts back a file that its stores were never asked about](bug-new-overtaken-rollback.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
 - [Bug. A read error that passed counted as a lost disk](bug-new-passing-error-counts-as-a-lost-disk.md)
@@ -232,6 +235,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. The root forced a removal that the operator had not](bug-new-removal-forced-unasked.md)
 - [Bug. `ns rm` deleted the successor of the namespace that it meant](bug-new-removal-of-a-successor.md)
 - [Bug. `node rm` was refused for ever, by marks that the root could not take back](bug-new-removal-refused-by-old-marks.md)
+- [Bug. Repeats of a large commit without a key slowed the first](bug-new-repeats-without-a-key.md)
 - [Not a bug. Repair's replacements keep no fallback](bug-new-replacements-without-a-fallback.md)
 - [Bug. One key could take all of a node's requests](bug-new-requests-of-one-key.md)
 - [Bug. A gateway that is cut off takes a revoked key](bug-new-revoked-while-cut-off.md)
