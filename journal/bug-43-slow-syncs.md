@@ -41,6 +41,9 @@ A leader that cannot commit holds its proposals 4 s longer. No format or protoco
 
 Tests: `meta/hung_patience_test.go`, `collect/slow_judge_test.go` and `TestAStalledCountIsNotPaidForWithALongerRest`. A query that is running as its disk hangs is still waited for, for as long as its kind has needed.
 
+Asking for 2 s first broke one more thing. Where all replicas were slow, each first word left two of them shunned, so a second word that followed had only one to ask, and erased nothing.
+A longer wait that is answered now pardons all that ran out of time (`collect/all_slow_test.go`). Garbage still waits while one replica is slow and another, though quick, lags.
+
 **Still open.** A client's or an operator's query that needs over 40 s fails, with an error that says so, since a gateway is to answer within 75 s. `TestAClientsQueryThatNeedsMostOfAMinuteIsAnsweredAtLast` is expected to fail.
 And while syncs take over 5 s, a commit may outlast its search and end in `unknown`. That is true, and `Settle` or the same ID ends the doubt once an entry gets through in time.
 A longer wait only moves that bound, and `TestACommandThatIsTooSlowEndsAndDoesNotBlameTheLeader` holds a call to 12 s.

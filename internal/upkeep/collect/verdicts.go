@@ -173,14 +173,22 @@ func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed in
 				continue
 			}
 			if verdicts, _ := j.ask(ctx, ns, replica, *names, wait); verdicts != nil {
-				j.mu.Lock()
-				delete(j.shunned, replica.Peer().Node) // Else the next question might find nobody to ask.
-				j.mu.Unlock()
+				j.pardon(slow)
 				if needed--; !yield(replica, verdicts) {
 					return
 				}
 			}
 		}
+	}
+}
+
+// pardon follows a question that has turned out to need longer, which is no fault of those that ran out of time.
+// Were any left shunned, a second word that comes next would find too few to ask.
+func (j *judges) pardon(replicas []consensus.ReplicaID) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, replica := range replicas {
+		delete(j.shunned, replica.Peer().Node)
 	}
 }
 
