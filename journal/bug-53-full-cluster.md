@@ -14,7 +14,7 @@ A client's job that has begun to write cannot be taken back, so it waits for roo
 A commit that has its version is folded whatever the room, which turns each intent into a file's row and a row of history. It cannot pause: a large deletion would wait behind it, and nothing deleted after it could expire.
 So its room is kept in advance. As a replica checks the commit, it adds up what the fold will write, and until that is written its node counts it as used, for commits, shards and spooled blocks alike (`OwedBytes`).
 A commit that does not fit thus finds room short before it has a version, and is `full`. One that fits cannot lose its room to other work. The sum is in memory, and a start guesses it from 64 intents.
-Room that something other than Varve takes meanwhile is not kept, here or anywhere. And a deletion is never refused, though a very large one also writes many rows first ([limits](../docs/limits.md)).
+Room that something other than Varve takes meanwhile is not kept, here or anywhere.
 
 **Tests.** `TestCommitsWithoutShardsLeaveRoomForDeleting`, `TestAFullClusterCompactsPacksThatAreMostlyDead`, `TestAFullClusterDeletesWhileOthersKeepTryingToAdd`.
 `TestCommitsLeaveFollowersRoomForDeleting` and `TestWorkThatWasAdmittedLeavesRoomForDeleting` showed the second part, and `namespace/room_test.go` has its cases. `TestReplicasAgreeWhileRoomComesAndGoes` guards determinism.
@@ -24,14 +24,29 @@ For the fold: `TestALargeCommitGetsNoVersionUnlessItsFoldLeavesRoomForDeleting`,
 `Entry.short_of_room` is new, and an entry without it applies as it did. So is a message that a node sends twice a second, only while it is short.
 The fold is reckoned without compression, at a few hundred bytes a file, so a large commit may be refused that would just have fitted. While one that is too large is checked, others may be `full` too. That changed no format.
 
+## Deleting used up the reserve
+
+**How it showed.** Three nodes had 400 MiB each, with a reserve of 80, and uploads and commits had filled them. `rm -r` of 55,000 files whose paths had 800 bytes then took the rest. From then on every entry was refused, `ns rm` too.
+So it was when they were deleted 500 at a time. Nothing was lost, and with larger disks the cluster went on by itself.
+
+**Cause.** It is the tables, and not the log, which stayed at 10 MiB. A deletion writes each path five times: an intent and its tombstone, the file's tombstone, the dead file and the change. Only a compaction gives any of that back, and it first writes the last two once more.
+For 42 MiB of paths the tables grew by up to 250 MiB. So no fixed reserve is enough. And a write-back that does not fit stops every group of the node, the root too.
+
+**Fix.** The room for deleting a file is kept from when it is written. A namespace's header has the sum for its living files, at seven times the path and three times the row. What a node's sums have beyond half of the kept room counts as used, like what a fold owes.
+So uploads and commits stop sooner, and no deletion is refused. The same cluster now stops at 51,500 files. It deleted them at once and in parts, expired them, removed a namespace and took uploads again, with never less than 66 MiB free.
+
+**Tests.** `TestAClusterThatHasFilledItselfHasRoomToDeleteEveryFile` and `TestTheRoomKeptForDeletingIsThatOfTheLivingFiles`.
+
+**Cost.** With the usual reserve nothing changes below some 400,000 files on a node. Beyond that about 1 KiB a file is not given to shards, which is 100 GB for 100 million. That is more than so large a deletion should need, since compactions keep up with it.
+A cluster that is nearly full may be `full` after the upgrade. Format: `Entry.counts_deletion` and `Header.deletion_bytes`. An entry without the first applies as it did.
+
+**Tried before.** The leader made no more pieces of a staged commit once a third of the kept room was left. The disks filled all the same: a deletion writes its intents before it is staged, and rows wait in memory where no measure sees them.
+
 ## Still open
 
-**On disks that fill.** Three nodes had 200 MiB each, with a reserve of 80. Copies that did not fit were `full` before they had a version, and the cluster went on deleting.
-But a compaction of the tables is not reckoned with, and for a moment 34 of the 60 MiB that are kept were in use. With a reserve of a few MiB, one that does not fit makes the node `full` by itself.
+**Room that was never kept.** Something other than Varve may fill a disk, an older format may have, or a replica may be moved to a node that has no room to delete its files. And files of an older format are not in the sum: a namespace only counts as 512 bytes a file at least.
+Then deleting can still use up the reserve. `TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore` takes the room from outside, and is expected to fail.
+Two ways were weighed and not built. A last share of the reserve, from which deletions of files are kept too, would refuse some that fit, which is promised not to happen.
+To let `ns rm` through on a disk with no room at all, followers would have to take every entry before it too, and apply them with nowhere to write.
 
-**Deleting can use up the reserve.** With only those 60 MiB left, `rm -r` of 55,000 files whose paths had 800 bytes filled the disks. From then on every entry was refused, `ns rm` too.
-So it was when they were deleted 500 at a time, since history keeps the rows. Nothing was lost, and with larger disks the cluster went on by itself.
-`TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore` is expected to fail.
-
-**Tried.** The leader made no more pieces of a staged commit once a third of the kept room was left. The disks filled all the same: a deletion writes its intents before it is staged, and rows wait in memory where no measure sees them.
-What would work is a last share of the reserve, from which deletions of files are kept too. They would then be refused on a full cluster, which is promised not to happen.
+**Compactions** of other rows are not reckoned with. For a moment one took 34 of 60 MiB that were kept. With a reserve of a few MiB, one that does not fit makes the node `full` by itself.

@@ -158,8 +158,10 @@ type Entry struct {
 	NotesSetbacks bool `protobuf:"varint,335,opt,name=notes_setbacks,json=notesSetbacks,proto3" json:"notes_setbacks,omitempty"`
 	// Staging room is shared out among keys, and the spare of gateways gives way to an upload that needs it. Entries of format 3.10 and before lack this.
 	SharesStaging bool `protobuf:"varint,390,opt,name=shares_staging,json=sharesStaging,proto3" json:"shares_staging,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The files that it writes and ends count in the header's `deletion_bytes`. Entries of format 3.10 and before lack this.
+	CountsDeletion bool `protobuf:"varint,450,opt,name=counts_deletion,json=countsDeletion,proto3" json:"counts_deletion,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -265,6 +267,13 @@ func (x *Entry) GetNotesSetbacks() bool {
 func (x *Entry) GetSharesStaging() bool {
 	if x != nil {
 		return x.SharesStaging
+	}
+	return false
+}
+
+func (x *Entry) GetCountsDeletion() bool {
+	if x != nil {
+		return x.CountsDeletion
 	}
 	return false
 }
@@ -5490,7 +5499,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xde\x02\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\x88\x03\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5503,7 +5512,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0erecheck_raises\x18\xd6\x02 \x01(\bR\rrecheckRaises\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +
 	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\x12&\n" +
-	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\"\xa2\v\n" +
+	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12(\n" +
+	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\"\xa2\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +

@@ -164,7 +164,9 @@ type Header struct {
 	RecodableBytes     uint64 `protobuf:"varint,43,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
 	RecodablePackBytes uint64 `protobuf:"varint,53,opt,name=recodable_pack_bytes,json=recodablePackBytes,proto3" json:"recodable_pack_bytes,omitempty"`
 	// Rows of the table of fallbacks.
-	Fallbacks     uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	Fallbacks uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	// About what it would write to delete every living file. Those that format 3.10 or before wrote are not in it.
+	DeletionBytes uint64 `protobuf:"varint,451,opt,name=deletion_bytes,json=deletionBytes,proto3" json:"deletion_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *Header) GetRecodablePackBytes() uint64 {
 func (x *Header) GetFallbacks() uint64 {
 	if x != nil {
 		return x.Fallbacks
+	}
+	return 0
+}
+
+func (x *Header) GetDeletionBytes() uint64 {
+	if x != nil {
+		return x.DeletionBytes
 	}
 	return 0
 }
@@ -3004,7 +3013,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xdb\x0e\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x83\x0f\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -3069,7 +3078,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x15little_spare_until_ms\x18\x86\x03 \x01(\x04R\x12littleSpareUntilMs\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xfe\x04\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\x12&\n" +
+	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\"\xfe\x04\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +

@@ -75,6 +75,7 @@ func (m *Header) CloneVT() *Header {
 	r.RecodableBytes = m.RecodableBytes
 	r.RecodablePackBytes = m.RecodablePackBytes
 	r.Fallbacks = m.Fallbacks
+	r.DeletionBytes = m.DeletionBytes
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Settings }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -952,6 +953,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletionBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionBytes))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.LittleSpareUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LittleSpareUntilMs))
@@ -3913,6 +3921,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.LittleSpareUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LittleSpareUntilMs))
 	}
+	if m.DeletionBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletionBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6101,6 +6112,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LittleSpareUntilMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 451:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionBytes", wireType)
+			}
+			m.DeletionBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -81,6 +81,7 @@ func (s *Server) followReplicas(m *cluster.Map, group uint64) error {
 
 func (s *Server) drop(group uint64) error {
 	defer s.replicas.Delete(group)
+	defer s.room.keepForDeleting(group, 0)
 	if _, hosted := s.host.Status(group); hosted {
 		return s.host.Drop(group)
 	}

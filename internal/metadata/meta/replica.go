@@ -80,6 +80,7 @@ func (r *replica) Applied() {
 	r.server.garbage.add(r.group, r.machine.TakeGarbage())
 	r.server.agenda.add(r)
 	r.server.noteOwed(r.group, r.machine.OwedBytes())
+	r.server.room.keepForDeleting(r.group, r.machine.DeletionBytes())
 	r.server.room.watch()
 	if _, listed := r.server.untidy.Load(r.group); !listed && progress.NeedsUpkeep() {
 		r.server.untidy.Store(r.group, nil)
@@ -113,7 +114,7 @@ func (r *replica) stamp(command []byte) []byte {
 	return encode(&pb.Entry{
 		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
 		ShortOfRoom: r.server.shortOfRoom(r.group), NotesSetbacks: true, Halvings: r.pieces.halvings.Load(), RecheckRaises: !now.RaisesRechecked,
-		SharesStaging: true,
+		SharesStaging: true, CountsDeletion: true,
 	})
 }
 

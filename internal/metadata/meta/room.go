@@ -39,6 +39,10 @@ type room struct {
 	// others has, for each node that says it is short, until when that is believed. anyOther is set once one has.
 	others   sync.Map // uint32 → time.Time
 	anyOther atomic.Bool
+
+	// deleting has what it would write to delete all of each group's files, and allDeleting their sum.
+	deleting    sync.Map // uint64 → uint64
+	allDeleting atomic.Uint64
 }
 
 // admitToRoom refuses a command that adds files while room is short.
@@ -74,10 +78,11 @@ func (s *Server) shortOfRoom(group uint64) bool {
 func (s *Server) outgrewMeasure(group uint64) bool {
 	bytes, owes := s.owing.Load(group)
 	available := s.room.lastAvailable.Load()
-	return owes && available != 0 && available < s.room.keptBytes+bytes.(uint64)
+	return owes && available != 0 && available < s.room.keptBytes+s.room.beyondKept()+bytes.(uint64)
 }
 
-// OwedBytes is about how much large commits have yet to write to this node's tables. Whoever measures the disk is to count it as used.
+// OwedBytes is about how much large commits have yet to write to this node's tables, and how much the reserve lacks for deleting
+// every file. Whoever measures the disk is to count it as used.
 func (s *Server) OwedBytes() (sum uint64) {
 	if !s.opened.Load() {
 		return 0
@@ -89,7 +94,24 @@ func (s *Server) OwedBytes() (sum uint64) {
 			sum += bytes.(uint64)
 		}
 	}
-	return sum
+	return sum + s.room.beyondKept()
+}
+
+// beyondKept leaves half of the kept room to the log, to compactions of the tables and to expiry, when every file has been deleted.
+func (r *room) beyondKept() uint64 {
+	all := r.allDeleting.Load()
+	return all - min(all, r.keptBytes/2)
+}
+
+func (r *room) keepForDeleting(group, bytes uint64) {
+	var before any
+	if bytes > 0 {
+		before, _ = r.deleting.Swap(group, bytes)
+	} else {
+		before, _ = r.deleting.LoadAndDelete(group)
+	}
+	was, _ := before.(uint64)
+	r.allDeleting.Add(bytes - was)
 }
 
 func (s *Server) noteOwed(group, bytes uint64) {

@@ -149,6 +149,7 @@ func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machi
 	}
 	s.replicas.Store(group, r)
 	s.noteOwed(group, r.machine.OwedBytes())
+	s.room.keepForDeleting(group, r.machine.DeletionBytes())
 	if r.now().SealIndex != 0 {
 		s.agenda.add(r) // It may never apply another entry.
 	}

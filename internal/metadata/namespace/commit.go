@@ -109,6 +109,7 @@ func (s step) change(path string, before, after *pb.File, by layer) {
 	if before != nil {
 		s.batch.Put(deadFileKey(path, by.birth), before)
 		s.header.HistoricalBytes += before.Size
+		s.header.DeletionBytes = less(s.header.DeletionBytes, s.deletionBytes(path, before))
 	}
 	if after == nil {
 		s.batch.Delete(textKey(tableFiles, path))
@@ -116,4 +117,5 @@ func (s step) change(path string, before, after *pb.File, by layer) {
 	}
 	after.Birth, after.UnixMs, after.Created = by.birth, by.unixMs, cmp.Or(before.GetCreated(), by.birth)
 	s.batch.Put(textKey(tableFiles, path), after)
+	s.header.DeletionBytes += s.deletionBytes(path, after)
 }

@@ -39,6 +39,8 @@ const (
 	rowOverheadBytes = 24
 	// foldSample is how many intents stand for all after a start.
 	foldSample = 64
+	// usualDeletionBytes stands for a file that an older format wrote without counting it.
+	usualDeletionBytes = 512
 )
 
 // foldBytes is what it writes to fold an intent over a file: that ends the intent, and adds a change, a dead file and a living one.
@@ -74,4 +76,26 @@ func guessOwed(rows *tables.Reader, l *pb.StagedCommit) uint64 {
 		bytes, seen = bytes+foldBytes(path, intent, before), seen+1
 	}
 	return bytes / max(1, seen) * l.Changes
+}
+
+// A deletion is never refused for room, though it writes rows before it frees any, and history keeps them. So the room for deleting
+// a file is kept from when the file is written.
+
+// deletionBytes is what it writes to delete a file: an intent, its fold, and the change and the dead file once more as a compaction
+// merges them all.
+func (s step) deletionBytes(path string, file *pb.File) uint64 {
+	if !s.countsDeletion {
+		return 0
+	}
+	return uint64(7*(len(path)+rowOverheadBytes) + 3*file.SizeVT())
+}
+
+// DeletionBytes is about how much it would write to delete every file, with those that the staged commit is about to add.
+// It must not be called during Apply.
+func (m *Machine) DeletionBytes() uint64 {
+	bytes := m.header.DeletionBytes
+	if m.header.StagedCommit.GetFiles() > 0 {
+		bytes += 2 * m.OwedBytes() // To delete a new file takes about twice its fold.
+	}
+	return max(bytes, m.header.Files*usualDeletionBytes)
 }
