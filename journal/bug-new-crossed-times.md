@@ -20,7 +20,21 @@ every later run of times begins after the date. So it finds the newest retained 
 **Tests.** The first three in `internal/metadata/namespace/wrong_clock_test.go`, and `TestALeadersEntriesNoteSetbacks` in `internal/metadata/meta`.
 
 **Cost.** One more row is read for each setback after the date. Format: `Entry.notes_setbacks`, `Header.head_unix_ms`, `Header.last_setback` and `Version.previous_setback` are new.
-Entries without the first leave the rows and get the answers that they did. So setbacks among the versions that format 2.10 made are not noted, and can still mislead a date that names one of those.
-`TestADateNamesTheLastOldVersionByThenThoughAClockWasAheadBefore` shows that (old-dates), and is expected to fail.
+Entries without the first leave the rows and get the answers that they did.
 
 **Attacked: it held,** by reading, and 91,583 entries that format 2.10's seeded test made with a wild clock give the same results and rows.
+
+## Among the versions of format 2.10 (`old-dates`)
+
+**How it showed.** Those note no setbacks, so a wrong clock or a crossed time among them still misled a date. This was left open since to read them all has no bound. But only an entry needs a bound: queries can read them a page at a time.
+
+**Fix.** A gateway has every date checked before it uses it (`gateway/dates.go`). If the date lies among such versions, the replica reads their times once, and keeps the earliest and latest of each 1,024 (`namespace/old_times.go`).
+If a version that is later than the date comes before the right one, the gateway gives the right one's number in place of the date. It does so even if halving would be right just then, since the next commit moves the points that halving tries.
+Every other date goes to the log as it was written, so idempotency keys compare as they did.
+
+**Tests.** `TestADateAmongOldVersionsWhoseClockWentBack…` in `internal/gateway`: without the fix a listing, a snapshot, a branch and a rollback all get version 2 for version 4.
+In `wrong_clock_test.go`, the case that was expected to fail, random clocks against a plain search, and the reading in pieces.
+
+**Cost.** One more fresh query for each request with a date. After a restart or an election, the first date among old versions waits until their times are read, and is `unavailable` meanwhile if that takes over 5 s.
+So it is for a date from before the first setback of a newer namespace, which looks the same. A keyed write from a doubtful date can be told that its key had other contents, if it is repeated after an upgrade or once the versions that made the doubt have expired. It is not applied again.
+No entry or row changes. The query `CheckDate` is new, and a leader that does not know it gives the answers that it did.

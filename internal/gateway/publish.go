@@ -89,6 +89,9 @@ type Publish struct {
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
 
+	// lastSource is the ref that a source last gave, and what the log is given for it.
+	lastSource struct{ given, logged string }
+
 	upload *upload // nil until the first put
 	spill  *held   // nil until it is needed
 	clock  *clock  // likewise
@@ -141,9 +144,9 @@ func (p *Publish) Add(change *varvepb.Change, content Content) error {
 // may be filled in until the next call, since it tells of the content.
 func (p *Publish) AddLogged(added *pb.Change, content Content) (err error) {
 	if from := added.GetChange().GetCopy(); from != nil {
-		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+		err = p.unbindSource(&from.FromRef)
 	} else if from := added.GetChange().GetRestore(); from != nil {
-		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+		err = p.unbindSource(&from.FromRef)
 	}
 	if err != nil {
 		return err

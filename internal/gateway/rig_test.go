@@ -38,6 +38,8 @@ type rig struct {
 	// disks and dirs are the stores', by node.
 	disks map[uint32]*store.Store
 	dirs  map[uint32]string
+	// metaServers are by node too.
+	metaServers map[uint32]*meta.Server
 }
 
 func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *rig {
@@ -79,7 +81,7 @@ func newRigOn(t *testing.T, storeFS vfs.FS, settings *varvepb.Settings, leaseLif
 	spool := &Spool{FS: vfs.Default, Path: filepath.Join(t.TempDir(), "spool")}
 	g := New(Config{Net: net, Maps: maps, Meta: meta.NewClient(net, maps), Spool: spool, LeaseLife: leaseLife, Log: log})
 	t.Cleanup(g.Close)
-	return &rig{g, t, mesh, disks, dirs}
+	return &rig{g, t, mesh, disks, dirs, servers}
 }
 
 func must(t testing.TB, err error) {

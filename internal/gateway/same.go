@@ -75,10 +75,11 @@ func errSucceeded(name string) error {
 }
 
 // unbind makes a bound ref one that the namespace's log knows, unless it is another namespace's. It reports whether it was bound.
+// Every ref of a client's comes by here, so a date is checked too.
 func (g *Gateway) unbind(ctx context.Context, ns *clusterpb.Namespace, ref *string) (bound bool, err error) {
 	plain, id := names.Unbind(*ref)
 	if id == 0 {
-		return false, nil
+		return false, g.checkDate(ctx, ns, ref)
 	} else if id == ns.Id {
 		*ref = plain
 		return true, nil

@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -2459,6 +2459,7 @@ type Query struct {
 	//	*Query_ListHeld
 	//	*Query_ListReferences
 	//	*Query_FindCall
+	//	*Query_CheckDate
 	Op            isQuery_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2688,6 +2689,15 @@ func (x *Query) GetFindCall() *FindCall {
 	return nil
 }
 
+func (x *Query) GetCheckDate() *CheckDate {
+	if x != nil {
+		if x, ok := x.Op.(*Query_CheckDate); ok {
+			return x.CheckDate
+		}
+	}
+	return nil
+}
+
 type isQuery_Op interface {
 	isQuery_Op()
 }
@@ -2772,6 +2782,10 @@ type Query_FindCall struct {
 	FindCall *FindCall `protobuf:"bytes,205,opt,name=find_call,json=findCall,proto3,oneof"`
 }
 
+type Query_CheckDate struct {
+	CheckDate *CheckDate `protobuf:"bytes,415,opt,name=check_date,json=checkDate,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -2812,6 +2826,53 @@ func (*Query_ListReferences) isQuery_Op() {}
 
 func (*Query_FindCall) isQuery_Op() {}
 
+func (*Query_CheckDate) isQuery_Op() {}
+
+// CheckDate asks whether versions whose times are out of order, and which do not note that, could mislead the look-up of a moment.
+type CheckDate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDate) Reset() {
+	*x = CheckDate{}
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDate) ProtoMessage() {}
+
+func (x *CheckDate) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDate.ProtoReflect.Descriptor instead.
+func (*CheckDate) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CheckDate) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // ListHeld asks for a page of the packs that have a shard on a node. Even a replica in recovery answers it.
 type ListHeld struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2827,7 +2888,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2900,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2913,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -2898,7 +2959,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +2971,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +2984,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -2973,7 +3034,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3046,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3059,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Locate) GetPath() string {
@@ -3064,7 +3125,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3137,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3150,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *List) GetPrefix() string {
@@ -3145,7 +3206,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3218,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3231,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Log) GetPath() string {
@@ -3206,7 +3267,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3279,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3292,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -3272,7 +3333,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3345,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3358,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Find) GetProtection() string {
@@ -3333,7 +3394,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3406,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3419,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -3432,7 +3493,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3505,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3518,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -3539,7 +3600,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3612,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3625,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -3585,7 +3646,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3658,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3671,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -3643,7 +3704,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3716,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3729,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -3734,7 +3795,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3807,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3820,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -3800,7 +3861,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3873,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3886,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -3860,7 +3921,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3933,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3946,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -3949,7 +4010,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4022,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4035,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -4040,7 +4101,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4113,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4126,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -4106,7 +4167,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4179,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4192,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -4185,7 +4246,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4258,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4271,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -4269,7 +4330,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4342,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4355,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -4353,7 +4414,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4426,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4439,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -4417,7 +4478,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4429,7 +4490,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4442,7 +4503,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -4491,7 +4552,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4564,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4577,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -4541,7 +4602,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +4614,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +4627,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 type ListSnapshots struct {
@@ -4578,7 +4639,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4590,7 +4651,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4603,7 +4664,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -4628,7 +4689,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4640,7 +4701,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4653,7 +4714,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -4717,14 +4778,16 @@ type Answer struct {
 	Voters     []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	References *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
 	// Unset if the call has not succeeded.
-	Call          *Key `protobuf:"bytes,205,opt,name=call,proto3" json:"call,omitempty"`
+	Call *Key `protobuf:"bytes,205,opt,name=call,proto3" json:"call,omitempty"`
+	// The version that the moment of a CheckDate names, or 0 if its look-up cannot be misled.
+	DatedVersion  uint64 `protobuf:"varint,415,opt,name=dated_version,json=datedVersion,proto3" json:"dated_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4736,7 +4799,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4749,7 +4812,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -4955,6 +5018,13 @@ func (x *Answer) GetCall() *Key {
 	return nil
 }
 
+func (x *Answer) GetDatedVersion() uint64 {
+	if x != nil {
+		return x.DatedVersion
+	}
+	return 0
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -4978,7 +5048,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4990,7 +5060,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,7 +5073,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -5116,7 +5186,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5128,7 +5198,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5141,7 +5211,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -5302,7 +5372,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5384,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5397,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -5357,7 +5427,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5369,7 +5439,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5382,7 +5452,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -5583,7 +5653,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xaa\t\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe8\t\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -5607,8 +5677,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploads\x128\n" +
 	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeld\x12J\n" +
 	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferences\x129\n" +
-	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCallB\x04\n" +
-	"\x02op\"v\n" +
+	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCall\x12<\n" +
+	"\n" +
+	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDateB\x04\n" +
+	"\x02op\"$\n" +
+	"\tCheckDate\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"v\n" +
 	"\bListHeld\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\"\n" +
@@ -5787,7 +5861,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xb2\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xd8\n" +
 	"\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
@@ -5826,7 +5900,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
 	"references\x12)\n" +
-	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\"\xe8\x02\n" +
+	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\x12$\n" +
+	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersion\"\xe8\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5887,7 +5962,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -5920,84 +5995,85 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Result)(nil),                           // 28: varve.namespace.Result
 	(*Refusal)(nil),                          // 29: varve.namespace.Refusal
 	(*Query)(nil),                            // 30: varve.namespace.Query
-	(*ListHeld)(nil),                         // 31: varve.namespace.ListHeld
-	(*Held)(nil),                             // 32: varve.namespace.Held
-	(*Locate)(nil),                           // 33: varve.namespace.Locate
-	(*List)(nil),                             // 34: varve.namespace.List
-	(*Log)(nil),                              // 35: varve.namespace.Log
-	(*Diff)(nil),                             // 36: varve.namespace.Diff
-	(*Find)(nil),                             // 37: varve.namespace.Find
-	(*ListReferences)(nil),                   // 38: varve.namespace.ListReferences
-	(*References)(nil),                       // 39: varve.namespace.References
-	(*ListTransactions)(nil),                 // 40: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 41: varve.namespace.Judge
-	(*Survey)(nil),                           // 42: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 43: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 44: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 45: varve.namespace.Weak
-	(*Recodable)(nil),                        // 46: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 47: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 48: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 49: varve.namespace.Inspection
-	(*Need)(nil),                             // 50: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 51: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 52: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 53: varve.namespace.Inventories
-	(*Describe)(nil),                         // 54: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 55: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 56: varve.namespace.Census
-	(*Answer)(nil),                           // 57: varve.namespace.Answer
-	(*Located)(nil),                          // 58: varve.namespace.Located
-	(*Counted)(nil),                          // 59: varve.namespace.Counted
-	(*FindCall)(nil),                         // 60: varve.namespace.FindCall
-	(*Fallbacks_Found)(nil),                  // 61: varve.namespace.Fallbacks.Found
-	nil,                                      // 62: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 63: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 64: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 65: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 66: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 67: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 68: varve.v1.Error
-	(*Attempt)(nil),                          // 69: varve.namespace.Attempt
-	(Transaction_Kind)(0),                    // 70: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 71: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 72: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 73: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 74: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 75: varve.block.Block
-	(*Object)(nil),                           // 76: varve.namespace.Object
-	(Reuse)(0),                               // 77: varve.namespace.Reuse
-	(*Store)(nil),                            // 78: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 79: varve.v1.Outcome
-	(*Lease)(nil),                            // 80: varve.namespace.Lease
-	(*Header)(nil),                           // 81: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 82: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 83: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 84: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 85: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 86: varve.namespace.ListUploads
-	(Detail)(0),                              // 87: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 88: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 89: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 90: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 91: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 92: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 93: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 94: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 95: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 96: varve.namespace.Listing
-	(*Key)(nil),                              // 97: varve.namespace.Key
-	(*varvepb.File)(nil),                     // 98: varve.v1.File
+	(*CheckDate)(nil),                        // 31: varve.namespace.CheckDate
+	(*ListHeld)(nil),                         // 32: varve.namespace.ListHeld
+	(*Held)(nil),                             // 33: varve.namespace.Held
+	(*Locate)(nil),                           // 34: varve.namespace.Locate
+	(*List)(nil),                             // 35: varve.namespace.List
+	(*Log)(nil),                              // 36: varve.namespace.Log
+	(*Diff)(nil),                             // 37: varve.namespace.Diff
+	(*Find)(nil),                             // 38: varve.namespace.Find
+	(*ListReferences)(nil),                   // 39: varve.namespace.ListReferences
+	(*References)(nil),                       // 40: varve.namespace.References
+	(*ListTransactions)(nil),                 // 41: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 42: varve.namespace.Judge
+	(*Survey)(nil),                           // 43: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 44: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 45: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 46: varve.namespace.Weak
+	(*Recodable)(nil),                        // 47: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 48: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 49: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 50: varve.namespace.Inspection
+	(*Need)(nil),                             // 51: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 52: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 53: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 54: varve.namespace.Inventories
+	(*Describe)(nil),                         // 55: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 56: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 57: varve.namespace.Census
+	(*Answer)(nil),                           // 58: varve.namespace.Answer
+	(*Located)(nil),                          // 59: varve.namespace.Located
+	(*Counted)(nil),                          // 60: varve.namespace.Counted
+	(*FindCall)(nil),                         // 61: varve.namespace.FindCall
+	(*Fallbacks_Found)(nil),                  // 62: varve.namespace.Fallbacks.Found
+	nil,                                      // 63: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 64: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 65: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 66: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 67: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 68: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 69: varve.v1.Error
+	(*Attempt)(nil),                          // 70: varve.namespace.Attempt
+	(Transaction_Kind)(0),                    // 71: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 72: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 73: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 74: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 75: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 76: varve.block.Block
+	(*Object)(nil),                           // 77: varve.namespace.Object
+	(Reuse)(0),                               // 78: varve.namespace.Reuse
+	(*Store)(nil),                            // 79: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 80: varve.v1.Outcome
+	(*Lease)(nil),                            // 81: varve.namespace.Lease
+	(*Header)(nil),                           // 82: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 83: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 84: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 85: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 86: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 87: varve.namespace.ListUploads
+	(Detail)(0),                              // 88: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 89: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 90: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 91: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 92: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 93: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 94: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 95: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 96: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 97: varve.namespace.Listing
+	(*Key)(nil),                              // 98: varve.namespace.Key
+	(*varvepb.File)(nil),                     // 99: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	64,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	65,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	24,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	25,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
 	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	21,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
 	22,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
 	23,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	65,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	66,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
 	10,  // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
@@ -6017,123 +6093,124 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	8,   // 24: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
 	5,   // 25: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
 	20,  // 26: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	66,  // 27: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	67,  // 28: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	68,  // 29: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	69,  // 30: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	66,  // 31: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	67,  // 27: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	68,  // 28: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	69,  // 29: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	70,  // 30: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	67,  // 31: varve.namespace.Batch.packs:type_name -> varve.block.Pack
 	3,   // 32: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	70,  // 33: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	71,  // 34: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	67,  // 35: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	68,  // 36: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	68,  // 37: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	66,  // 38: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	72,  // 39: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	71,  // 33: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	72,  // 34: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	68,  // 35: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	69,  // 36: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	69,  // 37: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	67,  // 38: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	73,  // 39: varve.namespace.Swap.from:type_name -> varve.block.PackId
 	14,  // 40: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	72,  // 41: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	73,  // 42: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	73,  // 43: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	52,  // 44: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	74,  // 45: varve.namespace.Change.change:type_name -> varve.v1.Change
-	75,  // 46: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	76,  // 47: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	77,  // 48: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	78,  // 49: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	68,  // 50: varve.namespace.Result.error:type_name -> varve.v1.Error
-	79,  // 51: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	73,  // 41: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	74,  // 42: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	74,  // 43: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	53,  // 44: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	75,  // 45: varve.namespace.Change.change:type_name -> varve.v1.Change
+	76,  // 46: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	77,  // 47: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	78,  // 48: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	79,  // 49: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	69,  // 50: varve.namespace.Result.error:type_name -> varve.v1.Error
+	80,  // 51: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
 	29,  // 52: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
 	28,  // 53: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	80,  // 54: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	81,  // 55: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	81,  // 54: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	82,  // 55: varve.namespace.Result.header:type_name -> varve.namespace.Header
 	28,  // 56: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	82,  // 57: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	33,  // 58: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	34,  // 59: varve.namespace.Query.list:type_name -> varve.namespace.List
-	54,  // 60: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	55,  // 61: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	56,  // 62: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	35,  // 63: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	36,  // 64: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	37,  // 65: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	40,  // 66: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	41,  // 67: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	42,  // 68: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	48,  // 69: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	51,  // 70: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	83,  // 71: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	84,  // 72: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	85,  // 73: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	86,  // 74: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	31,  // 75: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	38,  // 76: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	60,  // 77: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	66,  // 78: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	43,  // 79: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	87,  // 80: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	75,  // 81: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 82: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 83: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	64,  // 84: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	72,  // 85: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	66,  // 86: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 87: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	72,  // 88: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	72,  // 89: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	46,  // 90: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	44,  // 91: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	61,  // 92: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	66,  // 93: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	65,  // 94: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	72,  // 95: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	82,  // 96: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	44,  // 97: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	65,  // 98: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	72,  // 99: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	72,  // 100: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	65,  // 101: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	50,  // 102: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	62,  // 103: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	66,  // 104: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	63,  // 105: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	52,  // 106: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	78,  // 107: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	68,  // 108: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	58,  // 109: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	88,  // 110: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	89,  // 111: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	90,  // 112: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	59,  // 113: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	91,  // 114: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	92,  // 115: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	93,  // 116: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 117: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	43,  // 118: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	94,  // 119: varve.namespace.Answer.places:type_name -> varve.block.Place
-	49,  // 120: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	53,  // 121: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	95,  // 122: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	47,  // 123: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	96,  // 124: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	45,  // 125: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	32,  // 126: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	39,  // 127: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	97,  // 128: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	98,  // 129: varve.namespace.Located.file:type_name -> varve.v1.File
-	94,  // 130: varve.namespace.Located.places:type_name -> varve.block.Place
-	76,  // 131: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	75,  // 132: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	94,  // 133: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	82,  // 134: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	65,  // 135: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	82,  // 136: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	69,  // 137: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	94,  // 138: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	139, // [139:139] is the sub-list for method output_type
-	139, // [139:139] is the sub-list for method input_type
-	139, // [139:139] is the sub-list for extension type_name
-	139, // [139:139] is the sub-list for extension extendee
-	0,   // [0:139] is the sub-list for field type_name
+	83,  // 57: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	34,  // 58: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	35,  // 59: varve.namespace.Query.list:type_name -> varve.namespace.List
+	55,  // 60: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	56,  // 61: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	57,  // 62: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	36,  // 63: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	37,  // 64: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	38,  // 65: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	41,  // 66: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	42,  // 67: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	43,  // 68: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	49,  // 69: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	52,  // 70: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	84,  // 71: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	85,  // 72: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	86,  // 73: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	87,  // 74: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	32,  // 75: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	39,  // 76: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	61,  // 77: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	31,  // 78: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	67,  // 79: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	44,  // 80: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	88,  // 81: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	76,  // 82: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 83: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 84: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	65,  // 85: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	73,  // 86: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	67,  // 87: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 88: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	73,  // 89: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	73,  // 90: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	47,  // 91: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	45,  // 92: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	62,  // 93: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	67,  // 94: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	66,  // 95: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	73,  // 96: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	83,  // 97: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	45,  // 98: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	66,  // 99: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	73,  // 100: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	73,  // 101: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	66,  // 102: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	51,  // 103: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	63,  // 104: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	67,  // 105: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	64,  // 106: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	53,  // 107: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	79,  // 108: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	69,  // 109: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	59,  // 110: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	89,  // 111: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	90,  // 112: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	91,  // 113: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	60,  // 114: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	92,  // 115: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	93,  // 116: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	94,  // 117: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 118: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	44,  // 119: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	95,  // 120: varve.namespace.Answer.places:type_name -> varve.block.Place
+	50,  // 121: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	54,  // 122: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	96,  // 123: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	48,  // 124: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	97,  // 125: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	46,  // 126: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	33,  // 127: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	40,  // 128: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	98,  // 129: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	99,  // 130: varve.namespace.Located.file:type_name -> varve.v1.File
+	95,  // 131: varve.namespace.Located.places:type_name -> varve.block.Place
+	77,  // 132: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	76,  // 133: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	95,  // 134: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	83,  // 135: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	66,  // 136: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	83,  // 137: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	70,  // 138: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	95,  // 139: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	140, // [140:140] is the sub-list for method output_type
+	140, // [140:140] is the sub-list for method input_type
+	140, // [140:140] is the sub-list for extension type_name
+	140, // [140:140] is the sub-list for extension extendee
+	0,   // [0:140] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -6191,16 +6268,17 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListHeld)(nil),
 		(*Query_ListReferences)(nil),
 		(*Query_FindCall)(nil),
+		(*Query_CheckDate)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[40].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[57].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[41].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

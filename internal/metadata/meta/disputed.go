@@ -43,7 +43,7 @@ func (c *Client) corroborate(ctx context.Context, ns *clusterpb.Namespace, query
 func readsForClient(query *pb.Query) bool {
 	switch query.Op.(type) {
 	case *pb.Query_Locate, *pb.Query_List, *pb.Query_ListObjects, *pb.Query_Log, *pb.Query_Diff, *pb.Query_ListSnapshots,
-		*pb.Query_ListParts, *pb.Query_ListUploads:
+		*pb.Query_ListParts, *pb.Query_ListUploads, *pb.Query_CheckDate:
 		return true
 	}
 	return false

@@ -168,11 +168,11 @@ func (s *Server) answer(group uint64, query *pb.Query, allowed time.Duration) (*
 		return &pb.Answer{Held: held}, cmp.Or(err, rows.Err())
 	}
 	// An idle log's time stands still, while request IDs are born and leases age by this one.
-	loggedMs := uint64(0)
+	loggedMs, oldTimes := uint64(0), (*namespace.OldTimes)(nil)
 	if r := s.replica(group); r != nil {
-		loggedMs = r.now().LoggedMs
+		loggedMs, oldTimes = r.now().LoggedMs, &r.oldTimes
 	}
-	answer := namespace.Answer(rows, query, loggedMs)
+	answer := namespace.AnswerWith(rows, query, loggedMs, oldTimes)
 	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs) || namespace.DueForRenewal(rows, query.GetDiff().GetFromRef(), loggedMs)
 	status, _ := s.host.Status(group)
 	answer.Disputed = status.Disputed

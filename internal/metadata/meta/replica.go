@@ -32,6 +32,7 @@ type replica struct {
 	// removing is set once the ticks have found it sealed.
 	removing bool
 	pieces   pieceSize
+	oldTimes namespace.OldTimes
 
 	mu       sync.Mutex
 	progress namespace.Progress

@@ -43,11 +43,17 @@ type query struct {
 	loggedMs uint64
 	answer   *pb.Answer
 	watch    *watch
+	oldTimes *OldTimes // nil if none are kept
 }
 
 // Answer answers a query from one view of the rows, at a logged time that may be later than theirs.
 // Believe it only if rows.Err is nil afterwards.
-func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.Answer) {
+func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) *pb.Answer {
+	return AnswerWith(rows, asked, loggedMs, nil)
+}
+
+// AnswerWith is Answer for a replica that keeps what it has read of old versions' times.
+func AnswerWith(rows *tables.Reader, asked *pb.Query, loggedMs uint64, oldTimes *OldTimes) (answer *pb.Answer) {
 	// Rows that have gone wrong under a good checksum can break any assumption. That must fail this read, as it would
 	// stop only this replica in Apply, and not end a node that has other groups and shards.
 	defer func() {
@@ -56,7 +62,7 @@ func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) (answer *pb.A
 			answer = &pb.Answer{Error: errs.New(errs.Unavailable, "a replica's rows make no sense")}
 		}
 	}()
-	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}, watch: &watch{}}
+	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}, watch: &watch{}, oldTimes: oldTimes}
 	q.loggedMs, q.answer.KeepsName = max(loggedMs, q.header.LoggedMs), q.header.HadSnapshot
 	if err := q.run(asked); err != nil {
 		return &pb.Answer{Error: errs.From(err, errs.Invalid), Withdrawn: q.withdrawn(asked)}
@@ -88,6 +94,8 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
 	case *pb.Query_FindCall:
 		q.answer.Call = call{name: op.FindCall.GetCall(), attempt: op.FindCall.GetAttempt()}.find(q.rows, q.header)
+	case *pb.Query_CheckDate:
+		q.answer.DatedVersion, err = cmp.Or(q.oldTimes, &OldTimes{}).check(q.rows, q.header, op.CheckDate.GetUnixMs())
 	case *pb.Query_Log:
 		q.answer.Log, err = t.log(op.Log)
 	case *pb.Query_Diff:

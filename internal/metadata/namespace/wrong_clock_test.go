@@ -3,9 +3,9 @@ package namespace
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -79,12 +79,75 @@ func TestOldEntriesNoteNoSetbacksAndMisleadNoDateOfLaterOnes(t *testing.T) {
 	b.wantDated(6500, 6)
 }
 
+// wantChecked looks a moment up as a gateway has it done, and returns how many queries the check took. Each has no time to spare.
+func (b *rig) wantChecked(kept *OldTimes, unixMs int64, want uint64) (queries int) {
+	b.t.Helper()
+	rows := b.db.View(b.group)
+	defer rows.Close()
+	rows.SetDue(time.Now().Add(-time.Second))
+	var answer *pb.Answer
+	for ; answer == nil || answer.Error.GetInProgress(); queries++ {
+		answer = AnswerWith(rows, &pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: unixMs}}}, 0, kept)
+	}
+	if answer.Error != nil || answer.DatedVersion != 0 && answer.DatedVersion != want {
+		b.t.Fatalf("the check of the moment %d gives %v, not version %d", unixMs, answer, want)
+	} else if answer.DatedVersion == 0 {
+		b.wantDated(unixMs, want)
+	}
+	return queries
+}
+
 func TestADateNamesTheLastOldVersionByThenThoughAClockWasAheadBefore(t *testing.T) {
 	b := newRig(t)
 	b.commitAtTimes(false, 1000, 2000, 7_203_000, 4000, 5000)
-	rows := b.db.View(b.group)
-	defer rows.Close()
-	version, err := lastMadeBy(rows, b.machine.header, 4500)
-	b.must(err)
-	knownbug.Expect(t, "old-dates", version == 2, "the date names the version before the one with the wrong time, and not version 4")
+	b.wantChecked(&OldTimes{}, 4500, 4)
+}
+
+func TestADateNamesTheNewestKeptVersionByThenAmongOldAndNewOnes(t *testing.T) {
+	for seed := range uint64(30) {
+		b, random, kept := newRig(t), rand.New(rand.NewPCG(seed, 1)), &OldTimes{}
+		if seed%2 == 1 {
+			b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(30))}}})
+		}
+		var times []int64
+		for round, now := 0, int64(100); round < 6; round++ {
+			for range 12 {
+				if now += random.Int64N(3); random.IntN(6) == 0 {
+					now = 1 + random.Int64N(200)
+				}
+				times = append(times, now)
+				b.commitAtTimes(round >= 4, now)
+			}
+			b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+			for moment := range int64(300) {
+				want := uint64(0)
+				for version := max(b.machine.header.Oldest, 1); version <= uint64(len(times)); version++ {
+					if times[version-1] <= moment {
+						want = version
+					}
+				}
+				b.wantChecked(kept, moment, want)
+			}
+		}
+	}
+}
+
+func TestTheTimesOfOldVersionsAreReadInPiecesAndOnce(t *testing.T) {
+	b, kept := newRig(t), &OldTimes{}
+	times := make([]int64, 3*stretchVersions)
+	for i := range times {
+		times[i] = int64(1000 + i)
+	}
+	times[2*stretchVersions+5] = 1007
+	b.commitAtTimes(false, times...)
+	b.commitAtTimes(true, 1_000_000)
+	for _, c := range []struct {
+		unixMs  int64
+		want    uint64
+		queries int
+	}{{1_000_000, 3*stretchVersions + 1, 1}, {1010, 2*stretchVersions + 6, 3}, {1003, 4, 1}, {999_999, 3 * stretchVersions, 1}} {
+		if queries := b.wantChecked(kept, c.unixMs, c.want); queries != c.queries {
+			t.Errorf("the moment %d took %d queries, not %d", c.unixMs, queries, c.queries)
+		}
+	}
 }

@@ -1,0 +1,102 @@
+package namespace
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// The versions that format 2.10 made note no setbacks, so lastMadeBy can be misled among them. An entry cannot read them all, but
+// queries can, a page at a time. So a gateway has a date checked first, and gives the version's number in place of a doubtful one.
+
+const stretchVersions = 1024
+
+// OldTimes is what one replica has read of those versions' times, which never change. It is safe for concurrent use.
+type OldTimes struct{ known atomic.Pointer[[]stretch] }
+
+// stretch is some versions in a row, and the bounds of their times.
+type stretch struct {
+	first, last          uint64
+	earliestMs, latestMs int64
+}
+
+// check returns the newest version that was made by a moment, if it is an old one and an earlier version has a later time.
+// Else it returns 0, and lastMadeBy is right however the head and retention move.
+func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found uint64, err error) {
+	first, versions := max(h.Oldest, 1), &versionReader{rows: rows}
+	halved, _ := lastMadeBy(rows, h, unixMs) // Even that it finds none may be wrong.
+	last := lastUnnoted(versions, h, max(halved, first))
+	if last == 0 {
+		return 0, nil
+	}
+	stretches, err := o.readUpTo(versions, first, last)
+	passed := false
+	for _, s := range stretches {
+		switch {
+		case s.last < first:
+		case s.earliestMs > unixMs:
+			passed = true
+		case s.latestMs > unixMs:
+			for version := max(s.first, first); version <= s.last; version++ {
+				if versions.read(version).GetUnixMs() > unixMs {
+					passed = true
+				} else if passed {
+					found = version
+				}
+			}
+		case passed:
+			found = s.last
+		}
+	}
+	return found, err
+}
+
+// lastUnnoted returns the last version that may be an old one, or 0 if that is before `from`. The first that followed
+// them counts as a setback, and is the earliest.
+func lastUnnoted(versions *versionReader, h *pb.Header, from uint64) uint64 {
+	if h.HeadUnixMs == 0 {
+		return h.Head
+	}
+	for setback := h.LastSetback; setback > from; {
+		previous := versions.read(setback).GetPreviousSetback()
+		if previous == 0 {
+			return setback - 1
+		}
+		setback = min(previous, setback-1)
+	}
+	return 0
+}
+
+// readUpTo goes on from where earlier queries ended, for as long as a page may take.
+func (o *OldTimes) readUpTo(versions *versionReader, first, last uint64) ([]stretch, error) {
+	var stretches []stretch
+	known := o.known.Load()
+	if known != nil {
+		stretches = slices.Clip(*known)
+		first = max(first, stretches[len(stretches)-1].last+1)
+	}
+	if first > last {
+		return stretches, nil
+	}
+	for more := true; more; more = first <= last && !spent(versions.rows) {
+		s := stretch{first: first, last: min(first+stretchVersions-1, last), earliestMs: math.MaxInt64, latestMs: math.MinInt64}
+		for ; first <= s.last; first++ {
+			unixMs := versions.read(first).GetUnixMs()
+			s.earliestMs, s.latestMs = min(s.earliestMs, unixMs), max(s.latestMs, unixMs)
+		}
+		stretches = append(stretches, s)
+	}
+	if versions.rows.Err() == nil {
+		o.known.CompareAndSwap(known, &stretches)
+	}
+	if first <= last {
+		reading := errs.New(errs.Unavailable, "the times of the namespace's older versions are being read, to look up a date; try again, or name the version")
+		reading.InProgress = true
+		return nil, reading
+	}
+	return stretches, nil
+}
