@@ -19,7 +19,7 @@ A bare `tiles@v1` that is kept outside such work, in a script or a bookmark, mea
 
 - A numbered ref may now be *bound*: `v42_id9223372036854775901`. The gateway checks the ID and takes it off, so every door and client takes such a ref, and no log sees one. It counts as the reader's ID in an outage. `pinned` always gives one.
 - The root marks a namespace whose name has been given before (any, once tombstones have been archived). Its S3 version IDs are bound, and it finds nothing under a bare one. A name's first owner still gives `v42`,
-  so IDs that are stored already keep working, and are safe from every successor that is made from now on. One that was made under format 2.10 has given out bare IDs, and must go on taking them: the README's `old-successor`.
+  so IDs that are stored already keep working, and are safe from every successor that is made from now on. One that was made under format 2.10 has given out bare IDs: [see below](#a-successor-from-format-210).
 - Listing markers and the console's links held the ID already. An upload's ID has its namespace's random salt.
 
 Two simpler rules were set aside. To begin a successor's versions above its predecessors' breaks P15, that versions are 1, 2, 3, …. To give no name twice breaks P29 and P30, and every tool that makes a bucket anew.
@@ -33,3 +33,16 @@ A program that takes the number out of a `pinned` address should use `Address.ve
 The only other way is to give no name again until every old replica has heard of the deletion. Then one dead node would keep a name from being used, which breaks P29 in a far commoner fault.
 P37 stays as it is, and `make promise-check` reports this breach of it as a cost (`no_majority_nor_root`).
 So that the last replica of a cluster can still be exported, the refusal names the ID, and `--namespace-id` takes it. The API has a new header, and S3's token a new field; old tokens are taken.
+
+## A successor from format 2.10
+
+**How it showed.** Such a bucket has no mark, so its predecessor's `v1` read, and deleted, its own object. This was left open since both gave out the same IDs. But what cannot be told apart can be refused, and the answer wins.
+
+**The fix.** The predecessor's tombstone shows which buckets these are (`Map.IsOldSuccessor`). They now give bound IDs. A read or copy by a bare ID that would find an object gets `InvalidArgument`, which names the bound one, and such a deletion is refused.
+Every bucket takes its own bound IDs. `TestASuccessorFromAnOlderBuildServesNoVersionIDOfItsPredecessor` reads and deletes the wrong object without it.
+
+**The cost.** The bare IDs that such a bucket has given itself stop working, and whoever has stored them must add `_id` and the namespace's ID. No other bucket is touched, and no format.
+Each S3 request that gives or takes a version ID looks through the map's namespaces once.
+
+**What is left** (`old-successor`). A cluster that has had 15,000 namespaces archives its oldest tombstones, and the bucket then looks like a name's first owner. To refuse bare IDs in every unmarked bucket of such a cluster would void those of all first owners.
+A new entry in the root's log could mark these buckets for good, from the map and the archive. It changes the format, and was not tried. `TestASuccessorFromAnOlderBuildIsKnownUntilItsPredecessorIsArchived` shows the gap as an expected failure.

@@ -31,6 +31,11 @@ func Found(ctx context.Context) *clusterpb.Namespace {
 	return nil
 }
 
+// IsOldSuccessor is that of this node's map.
+func (g *Gateway) IsOldSuccessor(ns *clusterpb.Namespace) bool {
+	return g.maps.Map().IsOldSuccessor(ns)
+}
+
 func sameOf(ctx context.Context) *Same {
 	same, _ := ctx.Value(sameKey{}).(*Same)
 	return same

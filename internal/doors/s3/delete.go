@@ -181,7 +181,7 @@ func (r *request) planDeletion(d *deletion, all []*deletion) (*pb.Change, error)
 	switch {
 	case err != nil && !noSuchKey(err):
 		return nil, err
-	case d.VersionId != "" && (err != nil || d.VersionId != r.versionID(found.File.Version)):
+	case d.VersionId != "" && (err != nil || !r.isVersionID(d.VersionId, found.File.Version)):
 		d.refusal = errHistory()
 	case err != nil:
 		return nil, nil
@@ -217,7 +217,7 @@ func (r *request) checkNoneUncovered(newest *deletion, all []*deletion) error {
 		Prefix: newest.Key, After: newest.Key, AfterVersion: ^uint64(0), Versions: true, Limit: uint32(1 + countOf(newest.Key, all)),
 	})
 	for _, entry := range page.GetEntries() {
-		named := func(d *deletion) bool { return d.Key == newest.Key && d.VersionId == r.versionID(entry.File.Version) }
+		named := func(d *deletion) bool { return d.Key == newest.Key && r.isVersionID(d.VersionId, entry.File.Version) }
 		if entry.File.Path == newest.Key && !slices.ContainsFunc(all, named) {
 			if !entry.Deleted {
 				newest.refusal = errHistory()

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -101,6 +102,9 @@ type request struct {
 	keep  func(first *pb.Object) []byte
 	// outcome is set once the log has taken its write, or found it to be a repeat.
 	outcome *varvepb.Outcome
+	// oldSuccessor is what the map says of the namespace that was last searched for.
+	searched     *clusterpb.Namespace
+	oldSuccessor bool
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {

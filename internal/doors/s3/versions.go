@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -26,10 +27,23 @@ const maxLooksAtOldest = 5
 func (r *request) versionID(version uint64) string {
 	if version == 0 {
 		return noVersionID
-	} else if ns := gateway.Found(r.ctx); ns.GetSuccessor() {
+	} else if ns := gateway.Found(r.ctx); ns.GetSuccessor() || r.isOldSuccessor(ns) {
 		return names.BoundRef(version, ns.Id)
 	}
 	return names.VersionRef(version)
+}
+
+// isVersionID takes a bound ID in any bucket, since an old successor gives bare ones again once its predecessor is archived.
+func (r *request) isVersionID(id string, version uint64) bool {
+	return id == r.versionID(version) || version != 0 && id == names.BoundRef(version, gateway.Found(r.ctx).GetId())
+}
+
+// isOldSuccessor spares a listing a search of the map for each version.
+func (r *request) isOldSuccessor(ns *clusterpb.Namespace) bool {
+	if r.searched != ns {
+		r.searched, r.oldSuccessor = ns, r.gateway.IsOldSuccessor(ns)
+	}
+	return r.oldSuccessor
 }
 
 func parseVersionID(id string) (uint64, error) {
@@ -74,8 +88,11 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 	at := func(ref string) (*gateway.Download, error) {
 		a.Ref = ref
 		d, err := open(r.ctx, a)
-		if err == nil && r.versionID(d.File.Version) != id {
+		if err == nil && !r.isVersionID(id, d.File.Version) {
 			d.Close()
+			if id == names.VersionRef(d.File.Version) && r.isOldSuccessor(gateway.Found(r.ctx)) {
+				return nil, invalidArgument("a deleted bucket of this name may have given the version ID " + id + " too; this bucket's is now " + r.versionID(version))
+			}
 			another := errs.New(errs.NotFound, "it is another version")
 			another.Paths = []*varvepb.PathVersion{{Path: a.Path}}
 			return nil, another

@@ -59,6 +59,14 @@ func (m *Map) mayHaveGiven(name string) bool {
 	return m.archivedEpoch != 0 || slices.ContainsFunc(m.namespaces, func(ns *clusterpb.Namespace) bool { return ns.Name == name })
 }
 
+// IsOldSuccessor reports whether a namespace took a used name under format 2.10, which did not mark that. Only its predecessor's
+// tombstone shows it, until that is archived.
+func (m *Map) IsOldSuccessor(ns *clusterpb.Namespace) bool {
+	return !ns.GetSuccessor() && slices.ContainsFunc(m.namespaces, func(other *clusterpb.Namespace) bool {
+		return other.Tombstone != nil && other.Epoch < ns.GetEpoch() && other.Name == ns.Name && other.Id != ns.Id
+	})
+}
+
 func (m *Machine) checkNameFree(batch *tables.Batch, name string) *errs.Error {
 	if m.state.Namespace(name) != nil {
 		return errs.New(errs.Conflict, "namespace %s exists already", name)
