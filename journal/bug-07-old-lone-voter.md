@@ -20,7 +20,9 @@ that had joined after the image: it had no addresses for them.
 **What no fix can reach.** An image that knows of no other living node, started where none can reach it, is byte for byte a cluster of one node that has restarted.
 One of the two must be served wrongly, and a cluster of one node has to start. It answers its own clients from the old state until the first call gets through.
 No cost that the promises allow tells them apart. A longer wait only moves the moment, and must end well within the 30 s of P38. To wait for the addresses in `--join`, which lie outside the image,
-would stop for good a cluster of one whose other nodes were never started. To wait for an operator breaks P38 at every restart. A mark that is written when the cluster grows is not in an image from before.
+would stop for good a cluster of one whose other nodes were never started.
+Nor would it help any other: `init` needs an answer from all those addresses, and their nodes join within seconds. So a cluster that stays at one node either names no others, or was founded with `--force` because they are absent.
+There the wait would come at every restart, against P38, to guard the one restart that is from an image and behind a cut. To wait for an operator breaks P38 at every restart. A mark that is written when the cluster grows is not in an image from before.
 Nothing that it did meanwhile reaches the real cluster. `TestAnImageOfALoneNodeThatWasCutOffIsFoundOutLate` shows this as an expected failure.
 
 **Tests.** `TestAnImageOfALoneNodeIsFoundOutByTheNodesThatJoinedLater`, `TestAnImageOfALoneVoterWaitsForTheOtherNodeThatItKnows`, the one above, and

@@ -11,7 +11,8 @@ A gateway that has peers and has heard none since its start waits for up to 3 s 
 
 **Cost.** A new field, `Ping.unix_ms`, of 8 bytes in each answer. A gateway that starts cut off from all its peers serves no presigned URL. Of two nodes, one whose clock is over 15 minutes ahead has both answer signed headers with 503.
 
-**Open.** If most of those clocks are behind, nothing in the cluster knows the time. That is the README's `presigned-by-the-clock`, which the same test shows. Revoking the key ends its URLs whatever the clocks say.
+**Open.** If most of those clocks are behind, nothing in the cluster knows the time. Each node hears just what it would have heard when the time was truly that, and then the URL had to be served.
+To remember the latest time ever seen would catch only clocks that go back, and after clocks that were ahead it would refuse every new URL until the time had caught up. That is the README's `presigned-by-the-clock`, which the same test shows. Revoking the key ends its URLs whatever the clocks say.
 Signed headers do not wait for a peer, so that snapshots still read at a gateway that is alone. A gateway whose clock is ahead still refuses URLs early.
 
 **Attacked.** One peer that was ahead had a good URL called expired, with 403, if it was the only one heard: in a cluster of two, or just after a start. Now that takes most of the clocks, and an even split gives 503

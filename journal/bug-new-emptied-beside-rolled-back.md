@@ -4,7 +4,7 @@
 It is the same if C was replaced meanwhile and missed that, and B's image and map are from before.
 
 **Why no fix is possible.** Take another history: B crashes at the moment of its image, and A's disk is lost before any more commits. A's empty disk, B's disk and C's are byte for byte the same in both,
-and so is all that any other node knows, or a watcher would have seen the rollback. The second history is the loss of one replica, which must need no operator (bug 42). So whatever goes on in the second
+and so is all that any other node knows, or a watcher would have seen the rollback. The second history is the loss of one replica, which must need no operator (bug 42): the brief has every version readable "despite any single group-replica loss". So whatever goes on in the second
 goes on in the first. To wait in both, as Varve once did, breaks that promise at every such loss. It saves the commits only where a copy is left,
 as on a volume of A's that was merely not mounted, or with C's successor.
 

@@ -12,6 +12,7 @@ and the next request to that gateway goes on waiting. It is dropped if nobody as
 
 **What remains** (`lost-after-reading`) is a loss that nobody notices after a store has read its shard. The second roll call sees a store that has crashed or fallen silent, and what has been reported, but looks at no shard.
 A last look at each shard's start would not be cheap, since it is a seek for each, would miss rot further on, and would leave the same gap behind itself. It was not built.
+No look can close the gap, as for [a commit](bug-03-old-receipts.md#still-open-the-answers-way-into-the-log): a shard can be lost just after its store's last message, and nobody who gives the answer hears anything different. A stop erases nothing, so the file reads again when the node is back.
 `TestOkToStopMissesAShardThatIsLostUnnoticedAfterItWasRead` shows the yes as an expected failure.
 
 **Tests.** `TestOkToStopSeesALossThatNothingHasReported` and `TestOkToStopSeesALastCopyInAFallback` in `internal/fleet/admin`. Without the fix both allow the stop. `TestASoundingOutlastsARequestAndItsAnswerIsGivenOnce` is for the long reading, and `TestAStoreThatFailsAfterItHasReadItsShardsIsNotCountedOn` for the second roll call.

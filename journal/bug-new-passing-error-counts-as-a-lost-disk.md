@@ -12,7 +12,9 @@ and only one disk had gone back (P94).
 until the scrub finds that the error lasts. An error that outlasts that is a lost disk, and beside an unseen rollback it is [that limit](bug-new-emptied-beside-rolled-back.md).
 
 **What remains** (`long-read-error`) needs less than that limit does: one disk goes back, and the other only fails for a while. Until the error passes it is a bad sector to all who look, so to wait longer only moves the line,
-and to wait for good would have a cluster that restarts with one bad sector need an operator. `TestAReadErrorThatOutlastsThePatienceBesideAnUnseenRollbackLosesCommits` shows the loss as an expected failure.
+and to wait for good would have a cluster that restarts with one bad sector need an operator.
+That is the loss of a single replica, despite which the brief's first promise has every version readable (P2, P39). B and C hear and hold the same in both histories, so no rule waits in only one, and the one that loses commits has two replicas of three out at once.
+What can still be read of A's disk might show that it was ahead, which would save some cases. It cannot save the one in which nothing reads. `TestAReadErrorThatOutlastsThePatienceBesideAnUnseenRollbackLosesCommits` shows the loss as an expected failure.
 
 **Tests.** `TestAReadErrorThatPassesBesideAnUnseenRollbackLosesNoCommit` and `TestOneFailedReadAtAReplicasStartBesideAnUnseenRollbackLosesNoCommit` lose the commits without it.
 `TestLogsThatCannotBeReadOnSeveralNodesAtOnceServeWhenTheErrorPasses` held before.

@@ -10,6 +10,8 @@
 
 **Cost.** To presign a listing, or a version under a file name, boto3 needs `signature_version="s3v4"`.
 A file name can still bring another `response-…` parameter, such as a type. It opens the same bytes, in the same sandbox, which no parameter can lift.
-To refuse that would be to refuse every URL with both a name and a type, as boto3 makes them by default. It is the README's `header-in-a-file-name`, which `swallowed` shows.
+The signed text is that of a URL which was made with both, so the door must serve both or refuse both. Nor can it go by quotes around the name, which the name can bring too.
+To refuse a second `response-…` parameter was tried. It closes the hole, and `swallowed` then fails on "the URL as it was made": every URL with a name and a type, as boto3 makes them by default, gets 403, also those that have been handed out already.
+That is worse than a header which gives no more bytes and runs nothing, so it was undone. A signer who takes names from others can use version 4. It is the README's `header-in-a-file-name`, which `swallowed` shows.
 
 **Attacked.** The rule on `&response-` held, by reading: a parameter cannot be folded into another's name, a second value or the path. It also refuses a file name that truly has those letters.
