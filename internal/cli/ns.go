@@ -54,7 +54,8 @@ func (a *app) nsCreateCommand() *cobra.Command {
 				return err
 			}
 			if ns.Public = public; public {
-				if err := c.SetPublic(ctx, ns.Name, true); err != nil {
+				created := client.WithSameNamespaces(ctx, fmt.Sprint(ns.Name, "=", ns.ID))
+				if err := c.SetPublic(created, ns.Name, true); err != nil {
 					return partly(err, "the namespace was created, but may not be public")
 				}
 			}
@@ -146,10 +147,15 @@ func (a *app) showNamespace(ctx context.Context, c *client.Client, args []string
 }
 
 func (a *app) removeNamespace(ctx context.Context, c *client.Client, args []string) error {
-	if err := a.confirmRemoval(ctx, c, args[0]); err != nil {
+	agreed, err := a.confirmRemoval(ctx, c, args[0])
+	if err != nil {
 		return err
 	}
-	if err := c.DeleteNamespace(ctx, args[0]); err != nil {
+	remove := c.DeleteEmptyNamespace
+	if agreed {
+		remove = c.DeleteNamespace
+	}
+	if err := remove(ctx, args[0]); err != nil {
 		return err
 	}
 	return a.print(map[string]string{"deleted": args[0]}, func(p page) { p.line("deleted %s%s", client.Scheme, args[0]) })
