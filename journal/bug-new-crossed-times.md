@@ -37,4 +37,4 @@ In `wrong_clock_test.go`, the case that was expected to fail, random clocks agai
 
 **Cost.** One more fresh query for each request with a date. After a restart or an election, the first date among old versions waits until their times are read, and is `unavailable` meanwhile if that takes over 5 s.
 So it is for a date from before the first setback of a newer namespace, which looks the same. A keyed write from a doubtful date can be told that its key had other contents, if it is repeated after an upgrade or once the versions that made the doubt have expired. It is not applied again.
-No entry or row changes. The query `CheckDate` is new, and a leader that does not know it gives the answers that it did.
+No entry or row changes. The query `CheckDate` is new.

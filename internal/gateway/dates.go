@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -21,9 +20,7 @@ func (g *Gateway) checkDate(ctx context.Context, ns *clusterpb.Namespace, ref *s
 		return nil
 	}
 	answer, err := g.ask(ctx, ns, &pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: parsed.UnixMs}}})
-	if errs.Is(err, errs.Invalid) {
-		return nil // The leader has an earlier build of this format, which does not know the query.
-	} else if err == nil && answer.DatedVersion != 0 {
+	if err == nil && answer.DatedVersion != 0 {
 		date, _, _ := strings.Cut(*ref, "~")
 		*ref = names.VersionRef(answer.DatedVersion) + (*ref)[len(date):]
 	}

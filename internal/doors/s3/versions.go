@@ -91,7 +91,7 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 		if err == nil && !r.isVersionID(id, d.File.Version) {
 			d.Close()
 			if id == names.VersionRef(d.File.Version) && r.isOldSuccessor(gateway.Found(r.ctx)) {
-				return nil, invalidArgument("a deleted bucket of this name may have given the version ID " + id + " too; this bucket's is now " + r.versionID(version))
+				return nil, invalidArgument("a deleted bucket of this name may have given the version ID %s too; this bucket's is now %s", id, r.versionID(version))
 			}
 			another := errs.New(errs.NotFound, "it is another version")
 			another.Paths = []*varvepb.PathVersion{{Path: a.Path}}
