@@ -17,9 +17,9 @@ import wire
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob, Tuner
 from faults import HEAL_WITHIN
-from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Visitor
+from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Pedant, Visitor
 from load import Client, Job, Phoenix
-from losses import LossFault
+from machines import MachineFault
 from model import BUSY, FOLDERS, MIB, NEVER, SPACES, expected
 from s3 import S3Job
 from wire import NO_ANSWER, now
@@ -125,6 +125,7 @@ class Run:
         jobs += [(door(self, ns).turn, pause) for door, pause in [(CommandJob, 2), (PythonJob, .7)] for ns in BUSY[:2]]
         jobs += [(Crowd(self, "short").turn, 2), (Historian(self, "keep").count_back, 5), (Historian(self, "undone").revert, 2)]
         jobs += [(Exporter(self, "grown").turn, 20), (FsspecJob(self, "keep").turn, 1), (Gardener(self, "undone").turn, 5), (Visitor(self).turn, 4)]
+        jobs += [(Pedant(self, "undone").turn, 2)]
         return jobs + [(phoenix.live, .5), (phoenix.watch, .01), (phoenix.watch, .01), (self.scrape, 1), (self.tick, .01)]
 
     def loop(self, job, pause=None):
@@ -192,7 +193,7 @@ class Run:
         reader, size = Client(self, ns), 5 if ns == "stripe" else 3
         any(len((info := reader.insist("GetNamespace"))["replicas"]) == size and info["leader"] in info["replicas"] for _ in tries(30))
         followers = [self.nodes[name] for name in info["replicas"] if name != info["leader"]]
-        fault, self.cut_packets = LossFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
+        fault, self.cut_packets = MachineFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
         self.rec["faults"].append(entry := {"kind": kind, "ns": ns, "group": f"{fault.group}", "t0": now(), "clock": time.strftime("%T"), "t1": NEVER})
         try:
             detail = getattr(fault, kind)()

@@ -342,6 +342,10 @@ func (m *Commit) CloneVT() *Commit {
 			r.Unconfirmed = proto.Clone(rhs).(*varvepb.Error)
 		}
 	}
+	if rhs := m.SeekVersion; rhs != nil {
+		tmpVal := *rhs
+		r.SeekVersion = &tmpVal
+	}
 	if rhs := m.Call; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -417,6 +421,8 @@ func (m *Begin) CloneVT() *Begin {
 	r.Branch = m.Branch
 	r.ExactConditions = m.ExactConditions
 	r.Holder = m.Holder
+	r.WatchesSources = m.WatchesSources
+	r.WaitsForTwins = m.WaitsForTwins
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -756,6 +762,7 @@ func (m *Change) CloneVT() *Change {
 	r.Reuse = m.Reuse
 	r.IfEtag = m.IfEtag
 	r.Completes = m.Completes
+	r.ThroughVersion = m.ThroughVersion
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
 			r.Change = vtpb.CloneVT()
@@ -940,6 +947,7 @@ func (m *Result) CloneVT() *Result {
 	r.GiveBack = m.GiveBack
 	r.Overtaken = m.Overtaken
 	r.SeekFrom = m.SeekFrom
+	r.SeekVersion = m.SeekVersion
 	r.More = m.More
 	r.Reserved = m.Reserved.CloneVT()
 	r.Lease = m.Lease.CloneVT()
@@ -3026,6 +3034,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeekVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeekVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.AskedStamp) > 0 {
 		i -= len(m.AskedStamp)
 		copy(dAtA[i:], m.AskedStamp)
@@ -3288,6 +3303,30 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitsForTwins {
+		i--
+		if m.WaitsForTwins {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.WatchesSources {
+		i--
+		if m.WatchesSources {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.Holder) > 0 {
 		i -= len(m.Holder)
@@ -4137,6 +4176,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ThroughVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Completes {
 		i--
 		if m.Completes {
@@ -4652,6 +4698,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.SeekVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeekVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Overtaken {
 		i--
@@ -8801,6 +8854,9 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SeekVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeekVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8877,6 +8933,12 @@ func (m *Begin) SizeVT() (n int) {
 	l = len(m.Holder)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WatchesSources {
+		n += 3
+	}
+	if m.WaitsForTwins {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9205,6 +9267,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.Completes {
 		n += 3
 	}
+	if m.ThroughVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThroughVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9425,6 +9490,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.Overtaken {
 		n += 3
+	}
+	if m.SeekVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeekVersion))
 	}
 	if m.GiveBack {
 		n += 3
@@ -12751,6 +12819,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				m.AskedStamp = []byte{}
 			}
 			iNdEx = postIndex
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeekVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13221,6 +13309,46 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Holder = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchesSources", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WatchesSources = bool(v != 0)
+		case 356:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForTwins", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForTwins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14904,6 +15032,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Completes = bool(v != 0)
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThroughVersion", wireType)
+			}
+			m.ThroughVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThroughVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16238,6 +16385,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overtaken = bool(v != 0)
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekVersion", wireType)
+			}
+			m.SeekVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeekVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 390:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GiveBack", wireType)
