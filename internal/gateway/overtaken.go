@@ -72,8 +72,9 @@ func (p *Publish) sendOvertaken(piece *pb.Commit, r *request) (*pb.Result, error
 		return nil, err
 	}
 	// It may never name that file. If it does, its next attempt is told so.
-	if p.unconfirmed.GetCode() == errs.Damaged {
-		p.unconfirmed = errs.New(errs.Unavailable, "another write has overtaken it, and it may have come to name a damaged file: %s", p.unconfirmed.Message)
+	if damaged := p.unconfirmed; damaged.GetCode() == errs.Damaged {
+		p.unconfirmed = errs.New(errs.Unavailable, "another write has overtaken it, and it may have come to name a damaged file: %s", damaged.Message)
+		p.unconfirmed.Paths = damaged.Paths
 	}
 	piece.AskedHead, piece.AskedStamp, piece.Unconfirmed = nil, nil, p.unconfirmed
 	return p.send(piece, r)
