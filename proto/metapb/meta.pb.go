@@ -35,7 +35,9 @@ type Request struct {
 	// The command is new work from clients, which a leader with a long queue may refuse. Lease endings and upkeep are not.
 	Refusable bool `protobuf:"varint,15,opt,name=refusable,proto3" json:"refusable,omitempty"`
 	// With `this_replica`: the answer is to have `vouched_among`, if it can.
-	Vouch         bool `protobuf:"varint,140,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Vouch bool `protobuf:"varint,140,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// The query only finds out who leads. Its answer is not used, and so needs no second replica.
+	Probe         bool `protobuf:"varint,365,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *Request) GetRefusable() bool {
 func (x *Request) GetVouch() bool {
 	if x != nil {
 		return x.Vouch
+	}
+	return false
+}
+
+func (x *Request) GetProbe() bool {
+	if x != nil {
+		return x.Probe
 	}
 	return false
 }
@@ -291,12 +300,164 @@ func (x *Withdrawal) GetSnapshot() string {
 	return ""
 }
 
+// Motion asks another voter for its own word on what a leader is about to say.
+type Motion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Replica uint64                 `protobuf:"fixed64,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The entry whose result is meant, or just after which the query reads the rows.
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Empty for a result.
+	Query    []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	LoggedMs uint64 `protobuf:"varint,5,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
+	// Unless it is 0, a page ends as if its time were up once it has done so much work.
+	DueWork       uint64 `protobuf:"varint,6,opt,name=due_work,json=dueWork,proto3" json:"due_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Motion) Reset() {
+	*x = Motion{}
+	mi := &file_metapb_meta_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Motion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Motion) ProtoMessage() {}
+
+func (x *Motion) ProtoReflect() protoreflect.Message {
+	mi := &file_metapb_meta_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Motion.ProtoReflect.Descriptor instead.
+func (*Motion) Descriptor() ([]byte, []int) {
+	return file_metapb_meta_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Motion) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Motion) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Motion) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Motion) GetQuery() []byte {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *Motion) GetLoggedMs() uint64 {
+	if x != nil {
+		return x.LoggedMs
+	}
+	return 0
+}
+
+func (x *Motion) GetDueWork() uint64 {
+	if x != nil {
+		return x.DueWork
+	}
+	return 0
+}
+
+// Opinion answers a Motion.
+type Opinion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the result or the answer.
+	Sum uint64 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The replica had gone beyond the entry, and has read the rows as they were later.
+	Later bool `protobuf:"varint,2,opt,name=later,proto3" json:"later,omitempty"`
+	// Unless it is 0, the page was ended for lack of time, after so much work.
+	DueWork       uint64 `protobuf:"varint,3,opt,name=due_work,json=dueWork,proto3" json:"due_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Opinion) Reset() {
+	*x = Opinion{}
+	mi := &file_metapb_meta_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Opinion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Opinion) ProtoMessage() {}
+
+func (x *Opinion) ProtoReflect() protoreflect.Message {
+	mi := &file_metapb_meta_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Opinion.ProtoReflect.Descriptor instead.
+func (*Opinion) Descriptor() ([]byte, []int) {
+	return file_metapb_meta_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Opinion) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *Opinion) GetLater() bool {
+	if x != nil {
+		return x.Later
+	}
+	return false
+}
+
+func (x *Opinion) GetDueWork() uint64 {
+	if x != nil {
+		return x.DueWork
+	}
+	return 0
+}
+
 var File_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"\x11metapb/meta.proto\x12\n" +
-	"varve.meta\"\xac\x01\n" +
+	"varve.meta\"\xc3\x01\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1f\n" +
@@ -304,7 +465,8 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"anyReplica\x12!\n" +
 	"\fthis_replica\x18\x04 \x01(\bR\vthisReplica\x12\x1c\n" +
 	"\trefusable\x18\x0f \x01(\bR\trefusable\x12\x15\n" +
-	"\x05vouch\x18\x8c\x01 \x01(\bR\x05vouch\"i\n" +
+	"\x05vouch\x18\x8c\x01 \x01(\bR\x05vouch\x12\x15\n" +
+	"\x05probe\x18\xed\x02 \x01(\bR\x05probe\"i\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +
@@ -316,7 +478,18 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"Withdrawal\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshotB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\x9c\x01\n" +
+	"\x06Motion\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05query\x18\x04 \x01(\fR\x05query\x12\x1b\n" +
+	"\tlogged_ms\x18\x05 \x01(\x04R\bloggedMs\x12\x19\n" +
+	"\bdue_work\x18\x06 \x01(\x04R\adueWork\"L\n" +
+	"\aOpinion\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x14\n" +
+	"\x05later\x18\x02 \x01(\bR\x05later\x12\x19\n" +
+	"\bdue_work\x18\x03 \x01(\x04R\adueWorkB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
 
 var (
 	file_metapb_meta_proto_rawDescOnce sync.Once
@@ -330,12 +503,14 @@ func file_metapb_meta_proto_rawDescGZIP() []byte {
 	return file_metapb_meta_proto_rawDescData
 }
 
-var file_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_metapb_meta_proto_goTypes = []any{
 	(*Request)(nil),    // 0: varve.meta.Request
 	(*Reply)(nil),      // 1: varve.meta.Reply
 	(*MapQuery)(nil),   // 2: varve.meta.MapQuery
 	(*Withdrawal)(nil), // 3: varve.meta.Withdrawal
+	(*Motion)(nil),     // 4: varve.meta.Motion
+	(*Opinion)(nil),    // 5: varve.meta.Opinion
 }
 var file_metapb_meta_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -356,7 +531,7 @@ func file_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metapb_meta_proto_rawDesc), len(file_metapb_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,6 +147,7 @@ func (r *replica) runBatch(o *outcome) {
 		r.checkpoint(o.rows)
 	}
 	r.applied.Store(o.rows.Index)
+	r.reachMarks(o.rows.Index)
 	r.entries.Release(o.rows.Index)
 	r.host.inbox.add(func() { r.do(func() { r.finishBatch(o) }) })
 }
@@ -171,7 +172,7 @@ func (r *replica) applyBatch(o *outcome) error {
 		} else if len(e.GetData()) > 0 {
 			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
 		}
-		if batch.Bytes() >= maxWrittenBytes && i+1 < len(o.entries) {
+		if i+1 < len(o.entries) && (batch.Bytes() >= maxWrittenBytes || r.marks.wantRowsAt(e.GetIndex())) {
 			o.endAfter(i + 1)
 			break
 		}

@@ -230,6 +230,18 @@ func (r *replica) confirm() {
 	}
 }
 
+// CompareSoon has a group that this node leads compared out of turn, unless that is under way or has found a difference already.
+func (h *Host) CompareSoon(group uint64) {
+	r := h.replica(group)
+	if r == nil || h.config.CompareEvery == 0 || r.digests.awaited.Load() != 0 || r.digests.disputed.Load() {
+		return
+	}
+	now, last := time.Now(), r.digests.urged.Load()
+	if (last == nil || now.Sub(*last) > maxComparePause) && r.digests.urged.CompareAndSwap(last, &now) {
+		h.submit(group, &proposal{kind: entryCheckpoint, done: func(any, error) {}}) // If it is refused, the next difference asks again.
+	}
+}
+
 // checkpointLoop gives each group that this node leads a turn once in CompareEvery, at a time of its own.
 func (h *Host) checkpointLoop() {
 	period, due := h.config.CompareEvery, map[*replica]time.Time{}

@@ -78,6 +78,8 @@ type Config struct {
 	Tick time.Duration
 	// Beat is how long a busy host gathers proposals and fresh reads (beat.go). With 0 nothing waits, nor does news of a commit.
 	Beat time.Duration
+	// Seconded says that answers wait for a follower to apply their entries, so news of a commit does not wait for a beat.
+	Seconded bool
 	// MaxLogBytes bounds the shared log, but while it is stretched for a follower's snapshot; 0 means 256 MiB.
 	MaxLogBytes int64
 	// MustExist says that a host has been opened here before, so that a blank Dir is a loss and not a beginning.
@@ -121,6 +123,7 @@ var ErrNoGroup = errors.New("this node has no replica of the group")
 type Status struct {
 	Self, Leader     ReplicaID
 	Term, Applied    uint64
+	Commit           uint64 // no peer has been told of a higher one
 	Voters, Learners []ReplicaID
 	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
 	Fed              uint64      // on the leader: it rises for as long as a learner is catching up

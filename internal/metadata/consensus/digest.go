@@ -49,6 +49,8 @@ type digests struct {
 
 	// awaited is a checkpoint for which some voter, this one or another, may still be hashing, or 0.
 	awaited atomic.Uint64
+	// urged is when a checkpoint was last proposed out of turn.
+	urged atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	recent  []digest // oldest first

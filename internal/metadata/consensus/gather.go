@@ -5,7 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Nobody waits for a follower to apply an entry, so one whose group is busy gathers a few beats' worth. They then share
+// While nobody waits for a follower to apply an entry, one whose group is busy gathers a few beats' worth. They then share
 // the cost of a batch, and find the code and the rows in the processor's cache. Only time depends on this.
 const (
 	// Either is a millisecond or two of work, for which a group that this node leads may have to wait.
@@ -41,7 +41,8 @@ func (g *gathered) mayWait() bool {
 // since Raft may be keeping that back until these are applied.
 func (r *replica) applyGathered() {
 	g := &r.gathered
-	if len(g.requests) == 0 || g.mayWait() && g.last >= r.commit && r.host.config.Beat > 0 && r.role == raft.StateFollower && !r.idle && !r.busy() {
+	if len(g.requests) == 0 || g.mayWait() && g.last >= r.commit && r.host.config.Beat > 0 && r.role == raft.StateFollower && !r.idle && !r.busy() &&
+		!r.marks.any() {
 		return
 	}
 	for range g.requests {

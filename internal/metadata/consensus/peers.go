@@ -134,7 +134,7 @@ func (l *loop) enqueue(m *consensuspb.Message, f *follower) {
 	for _, e := range m.Entries {
 		bytes += entryBytes + len(e.Data)
 	}
-	if f != nil && (f.repeats(m.Index, bytes, l.ticks) || l.host.config.Beat > 0 && f.announces(m)) {
+	if f != nil && (f.repeats(m.Index, bytes, l.ticks) || l.host.config.Beat > 0 && !l.host.config.Seconded && f.announces(m)) {
 		return
 	}
 	box, lane := &p.control, transport.Control

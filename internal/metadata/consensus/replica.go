@@ -40,6 +40,7 @@ type replica struct {
 	fed      atomic.Uint64
 	inFlight load
 	digests  digests
+	marks    marks
 	statusMu sync.Mutex
 	status   Status
 
@@ -219,6 +220,7 @@ func (r *replica) stop(reason error) {
 	}
 	r.proposed = nil
 	r.reads.failAll(reason)
+	r.marks.failAll(reason)
 	r.cancelSnapshots()
 	r.host.uncommittedBytes.Add(-r.uncommitted.bytes)
 	r.entries.Release(math.MaxUint64)
@@ -366,6 +368,7 @@ func (r *replica) publish() {
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.Leader, r.status.Term, r.status.Idle, r.status.CaughtUp = r.leader, r.term, r.idle, r.caughtUp
+	r.status.Commit = r.commit
 }
 
 func (r *replica) publishMembers() {

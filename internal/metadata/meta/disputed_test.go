@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -128,6 +127,8 @@ func TestWhileReplicasDifferEachKindOfReadIsComparedAndCanAgree(t *testing.T) {
 
 func TestRowsThatHaveGoneWrongSinceTheLastComparisonAreNotRead(t *testing.T) {
 	withRowsThatDiffer(t, 0, func(g *trio) {
-		knownbug.Expect(g.t, "wrong-rows", g.list(false) == nil, "a listing is answered from rows that no other replica has")
+		if err := g.list(false); !errs.Is(err, errs.Unavailable) {
+			g.t.Errorf("a listing of rows that no other replica has gave %v", err)
+		}
 	})
 }

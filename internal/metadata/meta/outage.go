@@ -79,7 +79,7 @@ func (c *Client) findsLeader(ctx context.Context, group uint64) bool {
 	var calls sync.WaitGroup
 	for i, replica := range replicas {
 		calls.Go(func() {
-			s := c.search(kindQuery, &metapb.Request{Group: group, Body: encode(query)}, "", nil)
+			s := c.search(kindQuery, &metapb.Request{Group: group, Body: encode(query), Probe: true}, "", nil)
 			s.asked, s.lane = consensus.ReplicaID(replica), transport.Control
 			defer s.dropLate()
 			replies[i], _ = s.ask(ctx, lookTimeout) // A replica that fails has no reply.
@@ -149,7 +149,8 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 			answers <- answer
 		}()
 	}
-	vouched := map[string]int{}
+	vouched, said := map[string]int{}, map[uint64]int{}
+	var seconded *pb.Answer
 	for range replicas {
 		switch answer := <-answers; {
 		case answer.GetWithdrawn():
@@ -158,9 +159,13 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 			return nil
 		case answer == nil || answer.Error != nil || answer.Branch:
 		case led && len(answer.VouchedAmong) > 0:
-			voters := fmt.Sprint(slices.Sorted(slices.Values(answer.VouchedAmong)))
-			if vouched[voters]++; vouched[voters] > len(answer.VouchedAmong)/2 {
-				return answer
+			// The leader's answer may have been refused for its rows, so here too it takes two that say the same.
+			voters, sum := fmt.Sprint(slices.Sorted(slices.Values(answer.VouchedAmong))), sumOfFixed(answer)
+			if said[sum]++; said[sum] > 1 || len(answer.VouchedAmong) == 1 {
+				seconded = answer
+			}
+			if vouched[voters]++; vouched[voters] > len(answer.VouchedAmong)/2 && seconded != nil {
+				return seconded
 			}
 		case !led && found == nil:
 			found = answer

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -71,6 +72,12 @@ func (s *Server) query(c call) {
 }
 
 func (s *Server) queryFresh(c call) {
+	if c.Group != cluster.RootGroup && !c.Probe {
+		if query := (&pb.Query{}); query.UnmarshalVT(c.Body) == nil && needsSecond(query) {
+			(&secondedQuery{call: c, query: query, began: time.Now()}).ask()
+			return
+		}
+	}
 	s.host.Fresh(c.Group, func(err error) {
 		switch {
 		case err != nil:
@@ -167,11 +174,19 @@ func (s *Server) answer(group uint64, query *pb.Query, allowed time.Duration) (*
 		held := namespace.HeldInLog(rows, entries, list.Node)
 		return &pb.Answer{Held: held}, cmp.Or(err, rows.Err())
 	}
-	// An idle log's time stands still, while request IDs are born and leases age by this one.
-	loggedMs := uint64(0)
+	return s.answerFrom(rows, query, s.loggedMs(group))
+}
+
+// loggedMs is the time of a query. An idle log's time stands still, while request IDs are born and leases age by this one.
+func (s *Server) loggedMs(group uint64) uint64 {
 	if r := s.replica(group); r != nil {
-		loggedMs = r.now().LoggedMs
+		return r.now().LoggedMs
 	}
+	return 0
+}
+
+func (s *Server) answerFrom(rows *tables.Reader, query *pb.Query, loggedMs uint64) (*pb.Answer, error) {
+	group := rows.Group()
 	answer := namespace.Answer(rows, query, loggedMs)
 	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs) || namespace.DueForRenewal(rows, query.GetDiff().GetFromRef(), loggedMs)
 	status, _ := s.host.Status(group)

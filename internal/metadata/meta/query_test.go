@@ -97,7 +97,7 @@ func withPreparedTrio(t *testing.T, prepare, test func(g *trio)) {
 			defer g.serve(n, founders).Close()
 		}
 		g.client = NewClient(g.nets[4], cluster.NewCache())
-		for g.list(false) != nil {
+		for !g.isUp() {
 		}
 		g.runs.Store(0)
 		test(g)
@@ -154,6 +154,12 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 		s.query(c)
 	})
 	return s
+}
+
+// isUp asks for what the replicas agree on, whatever their first rows.
+func (g *trio) isUp() bool {
+	_, _, err := g.client.Query(g.t.Context(), g.ns, &pb.Query{Op: &pb.Query_List{List: &pb.List{Prefix: "none/"}}})
+	return err == nil
 }
 
 func (g *trio) list(anyReplica bool) error {

@@ -32,6 +32,7 @@ type replica struct {
 	// removing is set once the ticks have found it sealed.
 	removing bool
 	pieces   pieceSize
+	results  recentResults
 
 	mu       sync.Mutex
 	progress namespace.Progress
@@ -58,7 +59,8 @@ func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
 	if decoded.IsPiece() {
 		defer r.pieces.took(time.Now())
 	}
-	return r.machine.ApplyDecoded(batch, index, decoded)
+	result := r.machine.ApplyDecoded(batch, index, decoded)
+	return appliedEntry{result, r.results.add(index, result)}
 }
 
 func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }

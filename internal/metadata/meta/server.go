@@ -34,6 +34,7 @@ const (
 	kindLook
 	kindPresent // nothing, answered by nothing
 	kindWithdraw
+	kindMotion
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -82,6 +83,7 @@ type Server struct {
 	withdrawals *Withdrawals
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
+	ctx     context.Context // it ends with Close
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -99,11 +101,11 @@ func Open(c Config) (*Server, error) {
 		withdrawals: cmp.Or(c.Withdrawals, new(Withdrawals)),
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
+	s.ctx, s.stop = ctx, stop
 	s.room = room{usage: c.Usage, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
 	host, err := consensus.Open(consensus.Config{
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
-		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(),
+		Heal: true, Seconded: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(),
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})
 	if err != nil {
@@ -122,6 +124,7 @@ func Open(c Config) (*Server, error) {
 	s.handle(kindQuery, s.query)
 	s.net.Handle(kindPresent, s.handlePresent)
 	s.net.Handle(kindShort, s.handleShort)
+	s.net.Handle(kindMotion, s.handleMotion)
 	s.handle(kindLook, func(c call) { s.look(ctx, c) })
 	s.handle(kindWithdraw, func(c call) { s.withdraw(ctx, c) })
 	return s, nil
@@ -231,6 +234,7 @@ func (s *Server) propose(c call) {
 		c.refuse(consensus.ErrNoGroup)
 		return
 	}
+	done = s.secondResult(c.Group, done)
 	// A replica that does not lead must say who does, whatever its own disk has.
 	if err := s.admitToRoom(c.Group, c.Body); err != nil {
 		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {

@@ -58,6 +58,9 @@ type Reader struct {
 	err   error
 	work  int
 	due   time.Time // of a view, if it has been set
+	// dueWork is the Work from which on a view is overdue, or 0. late says that it has been found so.
+	dueWork int
+	late    bool
 	// reads have reached Pebble, and misses are the lookups among them that found nothing.
 	reads, misses uint64
 }
@@ -77,8 +80,24 @@ func (r *Reader) Work() int { return r.work }
 // SetDue gives a view a time by which its user should have ended. Nothing that applies an entry may have one.
 func (r *Reader) SetDue(due time.Time) { r.due = due }
 
+// SetDueWork has that time pass no later than when so much Work is done, so that a read can end where another's did.
+func (r *Reader) SetDueWork(work int) { r.dueWork = work }
+
 // Overdue reports whether that time has passed. Reads go on all the same.
-func (r *Reader) Overdue() bool { return !r.due.IsZero() && time.Now().After(r.due) }
+func (r *Reader) Overdue() bool {
+	if !r.late && (r.dueWork > 0 && r.work >= r.dueWork || !r.due.IsZero() && time.Now().After(r.due)) {
+		r.late, r.dueWork = true, max(r.work, 1)
+	}
+	return r.late
+}
+
+// OverdueAt returns the Work at which Overdue first said so, or 0.
+func (r *Reader) OverdueAt() int {
+	if !r.late {
+		return 0
+	}
+	return r.dueWork
+}
 
 // Uncounted leaves some reads out of Work. It is for those that only fill a cache, and so differ between replicas.
 func (r *Reader) Uncounted(read func()) {

@@ -1,0 +1,196 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// A replica's rows can go wrong under a good checksum, by a fault of memory or of the code. No checksum of a row shows one that is
+// missing, or that was wrong when it was made. So a leader gives a command's result, or the answer to a client's read, only once
+// another voter has come to the same from its own rows, at the same entry. This file has the results, and second_query.go the reads.
+
+const (
+	// secondWait outlasts a slow sync and a slow piece, and ends before the caller's search does.
+	secondWait = 6500 * time.Millisecond
+	// A larger query takes the lane for calls, so that it holds no heartbeat up.
+	maxControlQueryBytes = 4 << 10
+)
+
+// appliedEntry is what a replica gives the proposer of an entry.
+type appliedEntry struct {
+	result *pb.Result
+	resultSum
+}
+
+type resultSum struct {
+	index, sum uint64
+	at         time.Time
+}
+
+// recentResults are those that a leader may still ask about, oldest first.
+type recentResults struct {
+	mu   sync.Mutex
+	sums []resultSum
+}
+
+func (rs *recentResults) add(index uint64, result *pb.Result) resultSum {
+	made := resultSum{index, sumOfResult(result), time.Now()}
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for len(rs.sums) > 0 && made.at.Sub(rs.sums[0].at) > slowPatience {
+		rs.sums = rs.sums[1:]
+	}
+	rs.sums = append(rs.sums, made)
+	return made
+}
+
+func (rs *recentResults) find(index uint64) (sum uint64, found bool) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	at, found := slices.BinarySearchFunc(rs.sums, index, func(made resultSum, index uint64) int { return cmp.Compare(made.index, index) })
+	if !found {
+		return 0, false
+	}
+	return rs.sums[at].sum, true
+}
+
+// sumOfResult leaves out a header's counts. Nobody acts on those, and while they differed no lease could be had.
+func sumOfResult(result *pb.Result) uint64 {
+	if result.GetHeader() != nil || result.GetReserved().GetHeader() != nil {
+		result = result.CloneVT()
+		for _, each := range []*pb.Result{result, result.Reserved} {
+			if h := each.GetHeader(); h != nil {
+				each.Header = &pb.Header{Settings: h.Settings, SealIndex: h.SealIndex, HadSnapshot: h.HadSnapshot}
+			}
+		}
+	}
+	return sumOf(result)
+}
+
+// sumOf needs maps in order, which the generated code does not give. But only that takes text which is not UTF-8.
+func sumOf(m interface {
+	proto.Message
+	encodable
+}) uint64 {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	if err != nil {
+		data = encode(m)
+	}
+	return xxh3.Hash(data)
+}
+
+// move puts a motion to the other voters, and says how many those are. heard is called once for each, with nil if it has
+// no opinion, and must not block.
+func (s *Server) move(status consensus.Status, motion *metapb.Motion, heard func(*metapb.Opinion)) {
+	lane := transport.Control
+	if len(motion.Query) > maxControlQueryBytes {
+		lane = transport.Calls
+	}
+	for _, voter := range otherVoters(status) {
+		motion := motion.CloneVT()
+		motion.Replica = uint64(voter)
+		s.net.Go(voter.Peer(), lane, kindMotion, motion, secondWait, func(data []byte, err error) {
+			opinion := &metapb.Opinion{}
+			if err != nil || opinion.UnmarshalVT(data) != nil {
+				opinion = nil
+			}
+			heard(opinion)
+		})
+	}
+}
+
+func otherVoters(status consensus.Status) []consensus.ReplicaID {
+	return slices.DeleteFunc(slices.Clone(status.Voters), func(id consensus.ReplicaID) bool { return id == status.Self })
+}
+
+// secondResult returns what to call in place of done. A result that nobody seconds is in doubt, since its entry is applied.
+func (s *Server) secondResult(group uint64, done func(any, error)) func(any, error) {
+	return func(result any, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		mine := result.(appliedEntry)
+		status, _ := s.host.Status(group)
+		others := int32(len(otherVoters(status)))
+		if others == 0 {
+			done(mine.result, nil)
+			return
+		}
+		var agreed, failed atomic.Int32
+		s.move(status, &metapb.Motion{Group: group, Index: mine.index}, func(opinion *metapb.Opinion) {
+			if opinion != nil && opinion.Sum == mine.sum {
+				if agreed.Add(1) == 1 {
+					done(mine.result, nil)
+				}
+				return
+			}
+			if opinion != nil {
+				s.differs(group, mine.index)
+			}
+			if failed.Add(1) == others {
+				done(nil, errs.New(errs.Unknown, "the command was applied, but no other replica has confirmed its result"))
+			}
+		})
+	}
+}
+
+// differs has the rows compared, which stops the replica that is wrong.
+func (s *Server) differs(group, index uint64) {
+	if status, _ := s.host.Status(group); !status.Disputed {
+		s.log.Warn("another replica gives another answer", "group", group, "entry", index)
+	}
+	s.host.CompareSoon(group)
+}
+
+func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Reply) {
+	if reply == nil {
+		return
+	}
+	motion := &metapb.Motion{}
+	err := motion.UnmarshalVT(data)
+	if status, _ := s.host.Status(motion.Group); err != nil || uint64(status.Self) != motion.Replica {
+		reply(nil, errs.New(errs.Unavailable, "this node has no such replica"))
+		return
+	}
+	// Here, before the link's next message can commit a later entry.
+	mark := s.host.Mark(motion.Group, motion.Index, len(motion.Query) > 0)
+	go func() {
+		ctx, cancel := context.WithTimeout(s.ctx, secondWait)
+		defer cancel()
+		opine := s.opineOnResult
+		if len(motion.Query) > 0 {
+			opine = s.opineOnQuery
+		}
+		if opinion, err := opine(ctx, motion, mark); err != nil {
+			reply(nil, errs.From(err, errs.Unavailable))
+		} else {
+			reply(opinion, nil)
+		}
+	}()
+}
+
+func (s *Server) opineOnResult(ctx context.Context, motion *metapb.Motion, mark *consensus.Mark) (*metapb.Opinion, error) {
+	if err := mark.Wait(ctx); err != nil {
+		return nil, err
+	}
+	if r := s.replica(motion.Group); r != nil {
+		if sum, found := r.results.find(motion.Index); found {
+			return &metapb.Opinion{Sum: sum}, nil
+		}
+	}
+	return nil, errs.New(errs.Unavailable, "this replica no longer has the result of entry %d", motion.Index)
+}

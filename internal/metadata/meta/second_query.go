@@ -1,0 +1,176 @@
+package meta
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// needsSecond says that a query's answer goes to a client. What upkeep and commits learn from the others is checked again
+// by every replica, when their entry is applied.
+func needsSecond(query *pb.Query) bool {
+	switch query.Op.(type) {
+	case *pb.Query_Describe, *pb.Query_ListTransactions, *pb.Query_ListLost, *pb.Query_FindCall:
+		return true
+	}
+	return readsForClient(query)
+}
+
+// secondedQuery is a fresh read that the voters answer side by side.
+type secondedQuery struct {
+	call
+	query *pb.Query
+	began time.Time
+	// dueWork is set once some replica has run out of time for the page, so that all end it there.
+	dueWork uint64
+}
+
+func (q *secondedQuery) ask() {
+	s := q.server
+	s.host.Fresh(q.Group, func(err error) {
+		if err != nil {
+			q.refuse(err)
+			return
+		}
+		status, _ := s.host.Status(q.Group)
+		others := len(otherVoters(status))
+		if others == 0 {
+			q.enqueue(func() { s.answerNamespace(q.call) })
+			return
+		}
+		// No replica knows of a later commit yet, and the motion leaves before the news of one. So all can still stop at this entry.
+		motion := &metapb.Motion{Group: q.Group, Index: max(status.Commit, status.Applied), Query: q.Body, LoggedMs: s.loggedMs(q.Group), DueWork: q.dueWork}
+		mark, opinions := s.host.Mark(q.Group, motion.Index, true), make(chan *metapb.Opinion, others)
+		s.move(status, motion, func(opinion *metapb.Opinion) { opinions <- opinion })
+		go q.decide(motion, mark, opinions)
+	})
+}
+
+func (q *secondedQuery) decide(motion *metapb.Motion, mark *consensus.Mark, opinions chan *metapb.Opinion) {
+	s := q.server
+	ctx, cancel := context.WithTimeout(s.ctx, secondWait)
+	defer cancel()
+	answer, mine, err := s.answerAt(ctx, motion, mark, q.query)
+	if err != nil {
+		q.refuse(err)
+		return
+	}
+	if mine.DueWork != 0 && mine.DueWork != q.dueWork && q.again(mine) {
+		return
+	}
+	err = errs.New(errs.Unavailable, "no other replica has confirmed the answer in time")
+	for range cap(opinions) {
+		switch opinion := <-opinions; {
+		case opinion == nil:
+		case opinion.Sum == mine.Sum:
+			q.enqueue(func() { q.answer(answer, 0) }) // To encode a page is work too.
+			return
+		case !opinion.Later && !mine.Later && opinion.DueWork == mine.DueWork:
+			s.differs(q.Group, motion.Index)
+			err = errs.New(errs.Unavailable, "its replicas hold different rows, and do not agree on this answer; see `varve status`")
+		case q.again(opinion):
+			return
+		}
+	}
+	q.refuse(err)
+}
+
+// again begins anew, since two replicas have read at different entries, or have ended their pages at different places.
+func (q *secondedQuery) again(other *metapb.Opinion) bool {
+	if time.Since(q.began) > secondWait {
+		return false
+	}
+	if other.DueWork != 0 && (q.dueWork == 0 || other.DueWork < q.dueWork) {
+		q.dueWork = other.DueWork
+	}
+	q.ask()
+	return true
+}
+
+func (s *Server) opineOnQuery(ctx context.Context, motion *metapb.Motion, mark *consensus.Mark) (*metapb.Opinion, error) {
+	query := &pb.Query{}
+	if query.UnmarshalVT(motion.Query) != nil {
+		query.Reset() // Its answer is an error.
+	}
+	_, opinion, err := s.answerAt(ctx, motion, mark, query)
+	return opinion, err
+}
+
+// answerAt reads the rows that a mark gives.
+func (s *Server) answerAt(ctx context.Context, motion *metapb.Motion, mark *consensus.Mark, query *pb.Query) (answer *pb.Answer, opinion *metapb.Opinion, err error) {
+	rows, err := mark.Rows(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer rows.Close()
+	// A page that runs out of time is read twice, and the second time it should not.
+	allowed := pageTime
+	if motion.DueWork == 0 {
+		allowed /= 2
+	}
+	if refusal := s.onWorker(func() {
+		later := mark.IsPassedBy(rows)
+		rows.SetDue(time.Now().Add(allowed))
+		rows.SetDueWork(int(motion.DueWork))
+		if answer, err = s.answerFrom(rows, query, motion.LoggedMs); err == nil {
+			opinion = &metapb.Opinion{Sum: sumOfAnswer(answer), Later: later, DueWork: uint64(rows.OverdueAt())}
+		}
+	}); refusal != nil {
+		return nil, nil, refusal
+	}
+	return answer, opinion, err
+}
+
+// onWorker is enqueue for a caller that waits. Once it has returned, the work is over or will never begin.
+func (s *Server) onWorker(run func()) error {
+	var claimed atomic.Bool
+	done := make(chan struct{})
+	select {
+	case s.queries <- func() {
+		if claimed.CompareAndSwap(false, true) {
+			defer close(done)
+			run()
+		}
+	}:
+	default:
+		return errs.New(errs.Overloaded, "too many reads are waiting")
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
+	defer cancel()
+	select {
+	case <-done:
+	case <-ctx.Done():
+		if claimed.CompareAndSwap(false, true) {
+			return errs.New(errs.Unavailable, "a replica is busy with other reads")
+		}
+		<-done
+	}
+	return nil
+}
+
+// sumOfAnswer leaves out what a replica says of itself. It spares a large page the copy that substance makes.
+func sumOfAnswer(answer *pb.Answer) uint64 {
+	disputed, voters := answer.Disputed, answer.Voters
+	defer func() { answer.Disputed, answer.Voters = disputed, voters }()
+	answer.Disputed, answer.Voters = false, nil
+	return sumOf(answer)
+}
+
+// sumOfFixed is for replicas at different entries. It leaves out where blocks lie, since bytes are checked against their hashes,
+// and what else can change under a version.
+func sumOfFixed(answer *pb.Answer) uint64 {
+	answer = substance(answer)
+	answer.KeepsName = false
+	if found := answer.Located; found != nil {
+		found.Expires, found.Fallbacks = false, nil
+		for _, place := range found.Places {
+			place.Pack, place.Offset, place.SliceHashes = nil, 0, nil
+		}
+	}
+	return sumOf(answer)
+}
