@@ -36,8 +36,8 @@ type Request struct {
 	Refusable bool `protobuf:"varint,15,opt,name=refusable,proto3" json:"refusable,omitempty"`
 	// With `this_replica`: the answer is to have `vouched_among`, if it can.
 	Vouch bool `protobuf:"varint,140,opt,name=vouch,proto3" json:"vouch,omitempty"`
-	// The query only finds out who leads. Its answer is not used, and so needs no second replica.
-	Probe         bool `protobuf:"varint,365,opt,name=probe,proto3" json:"probe,omitempty"`
+	// The answer goes to no client, and is wanted even if no second replica gives it too.
+	Unseconded    bool `protobuf:"varint,365,opt,name=unseconded,proto3" json:"unseconded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,9 +114,9 @@ func (x *Request) GetVouch() bool {
 	return false
 }
 
-func (x *Request) GetProbe() bool {
+func (x *Request) GetUnseconded() bool {
 	if x != nil {
-		return x.Probe
+		return x.Unseconded
 	}
 	return false
 }
@@ -457,7 +457,7 @@ var File_metapb_meta_proto protoreflect.FileDescriptor
 const file_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"\x11metapb/meta.proto\x12\n" +
-	"varve.meta\"\xc3\x01\n" +
+	"varve.meta\"\xcd\x01\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1f\n" +
@@ -465,8 +465,10 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"anyReplica\x12!\n" +
 	"\fthis_replica\x18\x04 \x01(\bR\vthisReplica\x12\x1c\n" +
 	"\trefusable\x18\x0f \x01(\bR\trefusable\x12\x15\n" +
-	"\x05vouch\x18\x8c\x01 \x01(\bR\x05vouch\x12\x15\n" +
-	"\x05probe\x18\xed\x02 \x01(\bR\x05probe\"i\n" +
+	"\x05vouch\x18\x8c\x01 \x01(\bR\x05vouch\x12\x1f\n" +
+	"\n" +
+	"unseconded\x18\xed\x02 \x01(\bR\n" +
+	"unseconded\"i\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +

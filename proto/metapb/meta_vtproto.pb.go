@@ -30,7 +30,7 @@ func (m *Request) CloneVT() *Request {
 	r.ThisReplica = m.ThisReplica
 	r.Refusable = m.Refusable
 	r.Vouch = m.Vouch
-	r.Probe = m.Probe
+	r.Unseconded = m.Unseconded
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -182,9 +182,9 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Probe {
+	if m.Unseconded {
 		i--
-		if m.Probe {
+		if m.Unseconded {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -556,7 +556,7 @@ func (m *Request) SizeVT() (n int) {
 	if m.Vouch {
 		n += 3
 	}
-	if m.Probe {
+	if m.Unseconded {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -822,7 +822,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			m.Vouch = bool(v != 0)
 		case 365:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unseconded", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -839,7 +839,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Probe = bool(v != 0)
+			m.Unseconded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

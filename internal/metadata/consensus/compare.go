@@ -208,13 +208,22 @@ func (r *replica) setDisputed(checkpoint uint64, disputed bool) {
 	}
 	err := batch.Commit()
 	batch.Close()
+	d.saved.Store(false)
+	d.turns++
+	turn := d.turns
 	// Only now, so that a stop which follows flushes the row.
 	if d.disputed.Store(disputed); disputed {
 		h.inbox.post(func() { r.do(r.cancelSnapshots) })
 	}
 	r.applying.Unlock()
-	if err == nil {
-		_ = h.db.Flush(h.ctx) // If it fails, so has the host.
+	// If either fails, so has the host.
+	if err != nil || h.db.Flush(h.ctx) != nil {
+		return
+	}
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	if d.turns == turn {
+		d.saved.Store(disputed)
 	}
 }
 
@@ -273,7 +282,7 @@ func (r *replica) needsCheckpoint() bool {
 		return false
 	}
 	last, _ := r.digests.latest()
-	if last.index != status.Applied || status.Disputed || time.Since(last.madeAt)+h.config.CompareEvery >= h.config.ScrubEvery {
+	if last.index != status.Applied || status.InDoubt || time.Since(last.madeAt)+h.config.CompareEvery >= h.config.ScrubEvery {
 		return true
 	}
 	p := newPoll()

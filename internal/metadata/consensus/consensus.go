@@ -129,7 +129,8 @@ type Status struct {
 	Fed              uint64      // on the leader: it rises for as long as a learner is catching up
 	Idle             bool
 	// Disputed says that the replica differs from another, and that no majority has said which is right.
-	Disputed bool
+	// It says so once no crash can undo that. InDoubt says so at once, and is for whoever would believe the rows.
+	Disputed, InDoubt bool
 	// Recovering says that the replica takes no part in its group yet.
 	Recovering bool
 	// WaitingFor names those whose answers would end its recovery; or after that, while the group has no

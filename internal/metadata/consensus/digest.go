@@ -40,8 +40,10 @@ const (
 type digests struct {
 	// disputed says that a voter's digest has differed, and that no majority has since agreed with this replica's.
 	disputed atomic.Bool
-	// judged is the latest checkpoint that has said so or not. The replica's lock for applying guards it.
-	judged uint64
+	// saved says that the dispute is on the disk too.
+	saved atomic.Bool
+	// judged is the latest checkpoint that has said so or not, and turns counts the changes. The replica's lock for applying guards both.
+	judged, turns uint64
 	// compared is the last checkpoint at which a majority agreed, or every voter that answers had had its say.
 	compared atomic.Uint64
 	// origin is the replica that these rows are a copy of, until they are confirmed, or 0.

@@ -274,7 +274,7 @@ func (h *Host) Status(group uint64) (Status, bool) {
 	status := r.status
 	r.statusMu.Unlock()
 	status.Applied, status.Fed = r.applied.Load(), r.fed.Load()
-	status.Disputed = r.digests.disputed.Load()
+	status.Disputed, status.InDoubt = r.digests.saved.Load(), r.digests.disputed.Load()
 	if status.Stopped = cmp.Or(r.stopped(), h.stopped()); status.Stopped != nil {
 		status.Leader, status.CaughtUp = 0, nil
 	}

@@ -109,6 +109,7 @@ func (r *replica) load(campaign bool) error {
 		rows := h.db.View(r.group)
 		defer rows.Close()
 		r.digests.disputed.Store(rows.Get([]byte(disputedKey), &consensuspb.Disputed{}))
+		r.digests.saved.Store(r.digests.disputed.Load())
 		if copied := (&consensuspb.Copied{}); rows.Get([]byte(copiedKey), copied) {
 			r.digests.origin.Store(copied.Origin)
 		}

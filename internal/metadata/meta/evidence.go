@@ -63,7 +63,7 @@ func (s *search) findLeader(ctx context.Context, deadline time.Time) consensus.R
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	query := encode(&pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
-	probe := s.search(kindQuery, &metapb.Request{Group: s.request.Group, Body: query, Probe: true}, s.name, s.replicas)
+	probe := s.search(kindQuery, &metapb.Request{Group: s.request.Group, Body: query, Unseconded: true}, s.name, s.replicas)
 	probe.silent, probe.turn, s.silent = s.silent, s.turn, 0
 	if probe.run(ctx, &pb.Answer{}) != nil {
 		return 0

@@ -79,7 +79,7 @@ func (c *Client) findsLeader(ctx context.Context, group uint64) bool {
 	var calls sync.WaitGroup
 	for i, replica := range replicas {
 		calls.Go(func() {
-			s := c.search(kindQuery, &metapb.Request{Group: group, Body: encode(query), Probe: true}, "", nil)
+			s := c.search(kindQuery, &metapb.Request{Group: group, Body: encode(query), Unseconded: true}, "", nil)
 			s.asked, s.lane = consensus.ReplicaID(replica), transport.Control
 			defer s.dropLate()
 			replies[i], _ = s.ask(ctx, lookTimeout) // A replica that fails has no reply.

@@ -72,7 +72,7 @@ func (s *Server) query(c call) {
 }
 
 func (s *Server) queryFresh(c call) {
-	if c.Group != cluster.RootGroup && !c.Probe {
+	if c.Group != cluster.RootGroup && !c.Unseconded {
 		if query := (&pb.Query{}); query.UnmarshalVT(c.Body) == nil && needsSecond(query) {
 			(&secondedQuery{call: c, query: query, began: time.Now()}).ask()
 			return
@@ -190,7 +190,7 @@ func (s *Server) answerFrom(rows *tables.Reader, query *pb.Query, loggedMs uint6
 	answer := namespace.Answer(rows, query, loggedMs)
 	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs) || namespace.DueForRenewal(rows, query.GetDiff().GetFromRef(), loggedMs)
 	status, _ := s.host.Status(group)
-	answer.Disputed = status.Disputed
+	answer.Disputed = status.InDoubt
 	if answer.Held != nil {
 		answer.Held.Applied = status.Applied
 	}

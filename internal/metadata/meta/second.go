@@ -92,7 +92,7 @@ func sumOf(m interface {
 	return xxh3.Hash(data)
 }
 
-// move puts a motion to the other voters, and says how many those are. heard is called once for each, with nil if it has
+// move puts a motion to the other voters. heard is called once for each, with nil if it has
 // no opinion, and must not block.
 func (s *Server) move(status consensus.Status, motion *metapb.Motion, heard func(*metapb.Opinion)) {
 	lane := transport.Control
@@ -150,7 +150,7 @@ func (s *Server) secondResult(group uint64, done func(any, error)) func(any, err
 
 // differs has the rows compared, which stops the replica that is wrong.
 func (s *Server) differs(group, index uint64) {
-	if status, _ := s.host.Status(group); !status.Disputed {
+	if status, _ := s.host.Status(group); !status.InDoubt {
 		s.log.Warn("another replica gives another answer", "group", group, "entry", index)
 	}
 	s.host.CompareSoon(group)
