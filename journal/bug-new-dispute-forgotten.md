@@ -7,6 +7,10 @@ And comparisons can overlap, so a late agreement on an earlier checkpoint ended 
 
 **Fix.** The row is written first. A verdict on an earlier checkpoint than the last one judged is ignored.
 
-**Test.** `TestALateAgreementOnAnEarlierCheckpointEndsNoDispute` in `internal/metadata/consensus`. The order of the row and the doubt has no test but the one that failed.
+**Test.** `TestALateAgreementOnAnEarlierCheckpointEndsNoDispute` in `internal/metadata/consensus`. `TestADisputesRowIsWrittenBeforeAnyoneKnowsOfIt` has the order. It races a reader against the change, so it can miss the old order, but cannot fail on the new.
 
 **Cost.** None, and no format changes.
+
+**A crash could still do it.** `status` showed the dispute before the tables were flushed, and a loss of power then brought the replica back in no doubt. It now shows only once the flush has ended.
+The replica refuses to be copied, and marks its answers, from the first moment as before. A crash in between is then like one just before the comparison, and the next checkpoint finds the difference again.
+`TestADisputeThatWasShownOutlivesACrash` failed without that. The cost is that a replica whose disk is full shows no dispute until it has room; the others show it.

@@ -22,7 +22,7 @@ A new leader or a `Vouch` repeats none of the log's work. The check does begin a
 3. A spill that repeats a waiting one does nothing until that has its answer (`namespace/repeats.go`), and a spill that is decided by its key is spared the rest of its jobs.
 
 **Tests.** `TestRepeatsOfALargeCommitAddNoWorkToIt`, `TestARepeatTakesThePlaceOfAnAttemptThatFails` and `TestPiecesAreAsSmallAsTheirEntriesAsk` in `namespace`, and
-`TestASlowPieceMakesTheNextSmallUntilTheyAreQuickAgain` in `meta`. The first fix changes no answer, and the model of `tables` covers it. The two tests that failed are unchanged.
+`TestASlowPieceMakesTheNextSmallUntilTheyAreQuickAgain` in `meta`. The first fix changes no answer, and the model of `tables` covers it; `TestLastOpensOneIteratorHoweverOftenItIsCalled` fails without it. The two tests that failed are unchanged.
 Beside 48 busy loops on 8 cores they failed or stalled as above, the copy with format 2.10's code too. Now they pass there, the copy in 105 s and with no repeat.
 
 **Cost.** `Entry.halvings` is new, and an entry without it applies as it did. The third fix hangs on `ask_again`, which format 2.10 lacks. A slow namespace takes more rounds of its log for the same work.

@@ -139,10 +139,11 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindMeta + 3, message: &metapb.Request{}},
 		{kind: transport.KindMeta + 8, message: &metapb.Request{}},
 		{kind: transport.KindMeta + 4, reach: governs, message: &metapb.Request{Group: group, Body: fuzztest.Encode(&metapb.Withdrawal{Replica: replica, Snapshot: "gone"})}},
+		{kind: transport.KindMeta + 5, message: &metapb.Motion{Group: group, Replica: replica, Index: 2, Query: fuzztest.Encode(describe), DueWork: 1}},
 	}...)
 }
 
-const peerRequests = 33
+const peerRequests = 34
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}

@@ -54,7 +54,7 @@ func TestADisputesRowIsWrittenBeforeAnyoneKnowsOfIt(t *testing.T) {
 	c.found(1, 1)
 	h := c.host(1)
 	r := h.replica(1)
-	for round := range uint64(100) {
+	for round := range uint64(500) {
 		var setting sync.WaitGroup
 		setting.Go(func() { r.setDisputed(round, true) })
 		for spins := 1; !r.digests.disputed.Load(); spins++ {

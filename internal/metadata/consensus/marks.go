@@ -51,7 +51,7 @@ func (h *Host) Mark(group, index uint64, wantsRows bool) *Mark {
 	case len(r.marks.waiting) >= maxMarks:
 		m.end(errs.New(errs.Overloaded, "too many requests wait for this replica to apply its log"))
 	default:
-		if r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(index+1), m); len(r.marks.waiting) == 1 {
+		if r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(index), m); len(r.marks.waiting) == 1 {
 			h.inbox.post(func() { r.do(func() {}) }) // The entry may have been gathered.
 		}
 	}

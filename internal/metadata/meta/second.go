@@ -95,14 +95,17 @@ func sumOf(m interface {
 // move puts a motion to the other voters. heard is called once for each, with nil if it has
 // no opinion, and must not block.
 func (s *Server) move(status consensus.Status, motion *metapb.Motion, heard func(*metapb.Opinion)) {
-	lane := transport.Control
+	lane, timeout := transport.Control, secondWait
+	if len(motion.Query) > 0 {
+		timeout = slowPatience // It may take as long there as it may here.
+	}
 	if len(motion.Query) > maxControlQueryBytes {
 		lane = transport.Calls
 	}
 	for _, voter := range otherVoters(status) {
 		motion := motion.CloneVT()
 		motion.Replica = uint64(voter)
-		s.net.Go(voter.Peer(), lane, kindMotion, motion, secondWait, func(data []byte, err error) {
+		s.net.Go(voter.Peer(), lane, kindMotion, motion, timeout, func(data []byte, err error) {
 			opinion := &metapb.Opinion{}
 			if err != nil || opinion.UnmarshalVT(data) != nil {
 				opinion = nil

@@ -60,7 +60,7 @@ func (q *secondedQuery) decide(motion *metapb.Motion, mark *consensus.Mark, opin
 		q.refuse(err)
 		return
 	}
-	if mine.DueWork != 0 && mine.DueWork != q.dueWork && q.again(mine) {
+	if q.endsSooner(mine) && q.again(mine) {
 		return
 	}
 	err = errs.New(errs.Unavailable, "no other replica has confirmed the answer in time")
@@ -80,12 +80,16 @@ func (q *secondedQuery) decide(motion *metapb.Motion, mark *consensus.Mark, opin
 	q.refuse(err)
 }
 
+func (q *secondedQuery) endsSooner(opinion *metapb.Opinion) bool {
+	return opinion.DueWork != 0 && (q.dueWork == 0 || opinion.DueWork < q.dueWork)
+}
+
 // again begins anew, since two replicas have read at different entries, or have ended their pages at different places.
 func (q *secondedQuery) again(other *metapb.Opinion) bool {
 	if time.Since(q.began) > secondWait {
 		return false
 	}
-	if other.DueWork != 0 && (q.dueWork == 0 || other.DueWork < q.dueWork) {
+	if q.endsSooner(other) {
 		q.dueWork = other.DueWork
 	}
 	q.ask()
