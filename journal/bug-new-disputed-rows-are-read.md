@@ -15,6 +15,32 @@ Such a word now makes the read `unavailable`. `TestInAnOutageADisputedReplicaSti
 
 **The cost.** None without a dispute. During one, such a read takes a second round, and fails while a replica lags, or only one answers. A log, a diff or a read of a transaction may fail while it is being written to. `Answer.disputed` is new.
 
-**What is left.** Nothing is in dispute until the replicas next compare, by default within 6 hours. `TestRowsThatHaveGoneWrongSinceTheLastComparisonAreNotRead` is expected to fail, as the known bug `wrong-rows`.
-Only to compare every answer would close that. It would double each read's work, and one replica could no longer serve snapshots in an outage (P37). That was not tried.
-Writes, the queries of upkeep, and what depends on the moment (`ns show`, `txn ls`, `branch ls`, `lost`) go by the leader's rows during a dispute too.
+## Rows that nobody doubts yet
+
+**How it showed.** Nothing was in dispute until the replicas next compared, by default within 6 hours. Until then a leader whose rows had gone wrong listed files that were not there, gave `not_found` for some that were,
+and acknowledged a write whose condition was false, which the other replicas had refused.
+
+**Why not a checksum on each row.** It would find a row that changed after it was made. It cannot find one that is missing, one that should have been deleted, or one that was made from wrong memory, and the test's rows are of that kind.
+Only a second replica knows better. That choice was made on paper.
+
+**The fix.** A namespace's leader says nothing to a client until one other voter has come to the same (`meta/second.go`).
+
+- Each replica keeps a hash of every entry's result for 10 s. The leader asks the other voters for theirs, and replies at the first that matches. If none does, the write is `unknown`.
+- For a read, the leader names its commit index, and each voter ends a batch there and answers from those very rows (`consensus/marks.go`). The question leaves before the news of any later commit, so a branch that is written to
+  all the time still reads. A page that ran out of time on one replica is read again by all, to the same amount of work. If no hash matches, the read is `unavailable`.
+- A hash that differs has the rows compared at once. So a wrong leader is stopped within moments, and the caller's retry gets the right answer.
+- A version that is read from the replicas, since the leader gave no answer, needed a majority to vouch but took the contents from any of them. It now needs two that agree.
+
+**The tests.** `TestRowsThatHaveGoneWrongSinceTheLastComparisonAreNotRead`, `TestALeaderWhoseRowsHaveGoneWrongGivesNoWrongAnswer`, `TestAWritesConditionIsNotJudgedByOneReplicasRows` and
+`TestAnAnswerThatDiffersHasTheWrongLeaderStoppedAtOnce` fail without it. `TestAFollowerThatIsWrongOrDeadCostsNoAnswer` and `TestABranchThatIsWrittenToAllTheTimeIsRead` guard the good requests.
+
+**The cost.** One more round to a follower for each entry and each read, and every voter does each read's work. Followers are told of a commit at once. COST
+A majority that has logged an entry is no longer enough: one follower must have applied it. So reads stop, as commits did, while the only other voter is catching up or has no room for entries.
+A page ends after 2.5 s where it had 5. Nothing on disk changes, but `Motion` is a new message, and a leader gets no second from an older build: the two cannot serve together.
+
+## What is left
+
+- **A replica that is alone.** In an outage snapshots and versions are read on one replica's word, as P37 demands, and a group of one voter has no other. Nothing can close that.
+  `TestTheLastReplicaInAnOutageServesNoWrongRows` is expected to fail, as the known bug `wrong-rows`. If two replicas of five are left, their answers are not compared either.
+- **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other. To refuse a copy's word would stop a group that has just mended itself and lost its third voter.
+- **Not tried:** the root's results and its map; what upkeep, `status` and `ok-to-stop` read; and what a leader does unasked, such as dropping a namespace that its rows say is sealed. These go by one replica until the next comparison.
