@@ -34,7 +34,9 @@ Only a second replica knows better. That choice was made on paper.
 **The tests.** `TestRowsThatHaveGoneWrongSinceTheLastComparisonAreNotRead`, `TestALeaderWhoseRowsHaveGoneWrongGivesNoWrongAnswer`, `TestAWritesConditionIsNotJudgedByOneReplicasRows` and
 `TestAnAnswerThatDiffersHasTheWrongLeaderStoppedAtOnce` fail without it. `TestAFollowerThatIsWrongOrDeadCostsNoAnswer` and `TestABranchThatIsWrittenToAllTheTimeIsRead` guard the good requests.
 
-**The cost.** One more round to a follower for each entry and each read, and every voter does each read's work. Followers are told of a commit at once. COST
+**The cost.** One more round to a follower for each entry and each read, and every voter does each read's work. Followers are told of a commit at once.
+With `publish.json` at 475 commits a second, twelve nodes on four shared cores, and two runs of 10 s each, a commit took 23.4 messages for 15.7, and 4,270 and 4,510 µs of CPU for 3,910 and 3,730.
+A small publish's median went from 3.3 and 3.2 ms to 3.5 and 4.0. The highest load that holds, and heavy reading, were not measured.
 A majority that has logged an entry is no longer enough: one follower must have applied it. So reads stop, as commits did, while the only other voter is catching up or has no room for entries.
 A page ends after 2.5 s where it had 5. Nothing on disk changes, but `Motion` is a new message, and a leader gets no second from an older build: the two cannot serve together.
 

@@ -45,6 +45,8 @@ type Machine struct {
 	unsaved pb.History
 	// shortOfRoom is what the entry that is being applied says, or else the last.
 	shortOfRoom bool
+	// owedBytes counts for OwedBytes.
+	owedBytes uint64
 }
 
 // Seed writes the rows that a namespace starts with.
@@ -56,7 +58,7 @@ func Seed(batch *tables.Batch, settings *varvepb.Settings) {
 func Open(rows *tables.Reader) (*Machine, error) {
 	m := &Machine{header: readHeader(rows), leases: loadLeases(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
 	m.touched.New = func() any { return &blockRows{} }
-	m.outcomes = loadOutcomes(rows)
+	m.outcomes, m.owedBytes = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit)
 	return m, rows.Err()
 }
 
@@ -149,6 +151,8 @@ type step struct {
 	unixMs int64
 	// notesSetbacks is false for old entries, which must leave the rows that they always have.
 	notesSetbacks bool
+	// sharesStaging is false for old entries too.
+	sharesStaging bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -195,6 +199,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	defer s.blocks.reset()
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
+	s.sharesStaging = entry.SharesStaging
 	if entry.RecheckRaises {
 		s.recheckRaises()
 	}
