@@ -97,7 +97,7 @@ func sumOf(m interface {
 func (s *Server) move(status consensus.Status, motion *metapb.Motion, heard func(*metapb.Opinion)) {
 	lane, timeout := transport.Control, secondWait
 	if len(motion.Query) > 0 {
-		timeout = slowPatience // It may take as long there as it may here.
+		timeout = longestRead // It may take as long there as it may here.
 	}
 	if len(motion.Query) > maxControlQueryBytes {
 		lane = transport.Calls

@@ -86,11 +86,10 @@ func (q *secondedQuery) endsSooner(opinion *metapb.Opinion) bool {
 
 // again begins anew, since two replicas have read at different entries, or have ended their pages at different places.
 func (q *secondedQuery) again(other *metapb.Opinion) bool {
-	if time.Since(q.began) > secondWait {
-		return false
-	}
-	if q.endsSooner(other) {
+	if took := time.Since(q.began); q.endsSooner(other) && took < longestRead/2 {
 		q.dueWork = other.DueWork
+	} else if took > secondWait {
+		return false
 	}
 	q.ask()
 	return true
