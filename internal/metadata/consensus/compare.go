@@ -208,13 +208,22 @@ func (r *replica) setDisputed(checkpoint uint64, disputed bool) {
 	}
 	err := batch.Commit()
 	batch.Close()
+	d.saved.Store(false)
+	d.turns++
+	turn := d.turns
 	// Only now, so that a stop which follows flushes the row.
 	if d.disputed.Store(disputed); disputed {
 		h.inbox.post(func() { r.do(r.cancelSnapshots) })
 	}
 	r.applying.Unlock()
-	if err == nil {
-		_ = h.db.Flush(h.ctx) // If it fails, so has the host.
+	// If either fails, so has the host.
+	if err != nil || h.db.Flush(h.ctx) != nil {
+		return
+	}
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	if d.turns == turn {
+		d.saved.Store(disputed)
 	}
 }
 
@@ -227,6 +236,18 @@ func (r *replica) confirm() {
 		defer batch.Close()
 		batch.Delete([]byte(copiedKey))
 		_ = batch.Commit() // If it fails, so has the host.
+	}
+}
+
+// CompareSoon has a group that this node leads compared out of turn, unless that is under way or has found a difference already.
+func (h *Host) CompareSoon(group uint64) {
+	r := h.replica(group)
+	if r == nil || h.config.CompareEvery == 0 || r.digests.awaited.Load() != 0 || r.digests.disputed.Load() {
+		return
+	}
+	now, last := time.Now(), r.digests.urged.Load()
+	if (last == nil || now.Sub(*last) > maxComparePause) && r.digests.urged.CompareAndSwap(last, &now) {
+		h.submit(group, &proposal{kind: entryCheckpoint, done: func(any, error) {}}) // If it is refused, the next difference asks again.
 	}
 }
 
@@ -261,7 +282,7 @@ func (r *replica) needsCheckpoint() bool {
 		return false
 	}
 	last, _ := r.digests.latest()
-	if last.index != status.Applied || status.Disputed || time.Since(last.madeAt)+h.config.CompareEvery >= h.config.ScrubEvery {
+	if last.index != status.Applied || status.InDoubt || time.Since(last.madeAt)+h.config.CompareEvery >= h.config.ScrubEvery {
 		return true
 	}
 	p := newPoll()
