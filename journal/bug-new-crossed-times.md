@@ -35,6 +35,6 @@ Every other date goes to the log as it was written, so idempotency keys compare 
 **Tests.** `TestADateAmongOldVersionsWhoseClockWentBack…` in `internal/gateway`: without the fix a listing, a snapshot, a branch and a rollback all get version 2 for version 4.
 In `wrong_clock_test.go`, the case that was expected to fail, random clocks against a plain search, and the reading in pieces.
 
-**Cost.** One more fresh query for each request with a date. After a restart or an election, the first date among old versions waits until their times are read, and is `unavailable` meanwhile if that takes over 5 s.
+**Cost.** One more fresh query for each request with a date. After a restart or an election, the first date among old versions waits until two replicas have read their times, at about 300,000 a second, and is `unavailable` meanwhile if that takes over 5 s.
 So it is for a date from before the first setback of a newer namespace, which looks the same. A keyed write from a doubtful date can be told that its key had other contents, if it is repeated after an upgrade or once the versions that made the doubt have expired. It is not applied again.
 No entry or row changes. The query `CheckDate` is new.

@@ -40,7 +40,7 @@ func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found
 		case s.last < first:
 		case s.earliestMs > unixMs:
 			passed = true
-		case s.latestMs > unixMs: // Perhaps only by an expired version. Every replica must answer alike, wherever its stretches begin.
+		case s.latestMs > unixMs:
 			for version := max(s.first, first); version <= s.last; version++ {
 				if versions.read(version).GetUnixMs() > unixMs {
 					passed = true
