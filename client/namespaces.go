@@ -127,10 +127,19 @@ func (c *Client) ListNamespaces(ctx context.Context) ([]NamespaceEntry, error) {
 
 // UpdateNamespace changes the settings that are given, and returns the namespace as it then is.
 func (c *Client) UpdateNamespace(ctx context.Context, name string, settings Settings) (Namespace, error) {
+	return c.UpdateNamespaceIf(ctx, name, settings, nil)
+}
+
+// UpdateNamespaceIf is UpdateNamespace, but is a Conflict unless KeepVersions and KeepFor are still those of `seen`, if that is given.
+func (c *Client) UpdateNamespaceIf(ctx context.Context, name string, settings Settings, seen *Settings) (Namespace, error) {
 	if err := names.CheckNamespace(name); err != nil {
 		return Namespace{}, err
 	}
 	encoded, err := settings.encode()
+	var retention *varvepb.Settings
+	if err == nil && seen != nil {
+		retention, err = Settings{KeepVersions: seen.KeepVersions, KeepFor: seen.KeepFor}.encode()
+	}
 	if err != nil {
 		return Namespace{}, err
 	}
@@ -138,7 +147,8 @@ func (c *Client) UpdateNamespace(ctx context.Context, name string, settings Sett
 	w := write{client: c, namespace: name, advice: "it is safe to set the same values again"}
 	w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
 		ns.Reset()
-		return c.call(ctx, gateway, "UpdateNamespace", &varvepb.UpdateNamespaceRequest{Name: name, Settings: encoded, RequestId: id}, &ns)
+		in := &varvepb.UpdateNamespaceRequest{Name: name, Settings: encoded, RequestId: id, IfRetention: retention}
+		return c.call(ctx, gateway, "UpdateNamespace", in, &ns)
 	}
 	if _, err := w.run(ctx); err != nil {
 		return Namespace{}, err
@@ -158,7 +168,7 @@ func (c *Client) DeleteNamespace(ctx context.Context, name string) error {
 	return c.deleteNamed(ctx, name, false)
 }
 
-// DeleteEmptyNamespace is DeleteNamespace, but is a Conflict if the newest version has a file.
+// DeleteEmptyNamespace is DeleteNamespace, but is a Conflict if the newest version has a file, or an older one is kept.
 func (c *Client) DeleteEmptyNamespace(ctx context.Context, name string) error {
 	return c.deleteNamed(ctx, name, true)
 }
@@ -180,7 +190,8 @@ func (c *Client) deleteNamed(ctx context.Context, name string, ifEmpty bool) err
 
 func (c *Client) deleteNamespace(ctx context.Context, name string, id uint64, ifEmpty bool) error {
 	defer c.clocks.forget(name)
-	return c.change(ctx, "DeleteNamespace", &varvepb.DeleteNamespaceRequest{Name: name, Id: id, IfEmpty: ifEmpty}, &varvepb.DeleteNamespaceResponse{},
+	in := &varvepb.DeleteNamespaceRequest{Name: name, Id: id, IfEmpty: ifEmpty, IfNoHistory: ifEmpty}
+	return c.change(ctx, "DeleteNamespace", in, &varvepb.DeleteNamespaceResponse{},
 		"delete it again, unless its name has a new owner: once it is gone everywhere, it is not found")
 }
 

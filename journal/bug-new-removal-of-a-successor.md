@@ -13,4 +13,7 @@ So it was without the flag, if the name changed hands after `ns rm` had looked a
 
 **Files that came after its look.** Without `--yes`, `ns rm` asks only if it finds files. If it found an empty namespace, or none, it went on to delete whatever was there by then, files and all.
 It now deletes only an empty one, which the namespace's log decides (`if_empty`, as for S3), and is else a `conflict`. The Go client has `DeleteEmptyNamespace` for that. `TestARemovalThatHasNotAskedDeletesNoFile` failed without it.
-A file that is both written and deleted between the look and the deletion still goes unasked, with its version.
+
+**History that came after its look.** A file that was both written and deleted between the look and the deletion still went unasked, with its version. So did, with no race, a history of empty files, since `ns rm` went by its bytes.
+It now asks whenever an older version is kept, and the log refuses the seal for the same (`if_no_history`, a new field of format 4; S3 does not set it). `TestARemovalThatHasNotAskedDeletesNoHistory` failed without that.
+A snapshot, branch or transaction that comes in the gap has always been refused by the log: `TestARemovalDeletesNothingThatHasComeToHoldTheNamespace`.

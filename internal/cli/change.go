@@ -134,7 +134,7 @@ func copyAcross(ctx context.Context, c *client.Client, from, to client.Address, 
 		if err != nil {
 			return err
 		}
-		source := client.Opener(stat.Size, func() (io.ReadCloser, error) { return c.OpenVerified(ctx, file.Pin(stat.At)) })
+		source := client.Opener(stat.Size, func() (io.ReadCloser, error) { return openAsSeen(ctx, c, file, stat) })
 		if !changing {
 			source = source.WithBlocks(stat.Blocks)
 		}

@@ -55,26 +55,27 @@ func (a *app) confirmRemoval(ctx context.Context, c *client.Client, name string)
 	case ns.Snapshots > 0 || ns.Transactions > 0:
 		// There is no point in asking about what would be refused.
 		return false, errs.New(errs.Conflict, "%s has %s and %s, which must be removed first", name, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
-	case ns.Files > 0 || ns.HistoricalBytes > 0:
+	case ns.Files > 0 || ns.HistoricalBytes > 0 || ns.Oldest < ns.Head:
 		return true, a.confirm(ctx, fmt.Sprintf("this deletes %s for good: %s (%s), and %s more in older versions",
 			name, count(ns.Files, "file"), formatBytes(ns.Bytes), formatBytes(ns.HistoricalBytes)))
 	}
 	return false, nil
 }
 
-func (a *app) confirmRetention(ctx context.Context, c *client.Client, name string, asked client.Settings) error {
+// confirmRetention returns the settings that it went by, if any. Beside others the same change could lose more.
+func (a *app) confirmRetention(ctx context.Context, c *client.Client, name string, asked client.Settings) (seen *client.Settings, _ error) {
 	if a.yes || asked.KeepVersions == nil && asked.KeepFor == nil {
-		return nil
+		return nil, nil
 	}
 	ns, err := c.GetNamespace(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	old := ns.Settings
 	asked.KeepVersions, asked.KeepFor = cmp.Or(asked.KeepVersions, old.KeepVersions), cmp.Or(asked.KeepFor, old.KeepFor)
 	if !expires(asked) || expires(old) && *asked.KeepVersions >= *old.KeepVersions && *asked.KeepFor >= *old.KeepFor {
-		return nil
+		return &old, nil
 	}
-	return a.confirm(ctx, fmt.Sprintf("%s keeps %s, and would keep only %s; other versions are lost for good, unless a snapshot names them",
+	return &old, a.confirm(ctx, fmt.Sprintf("%s keeps %s, and would keep only %s; other versions are lost for good, unless a snapshot names them",
 		name, formatRetention(old), formatRetention(asked)))
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -143,9 +144,20 @@ func (f fetcher) compare(ctx context.Context, remote client.File, want attribute
 	return d, there
 }
 
+// openAsSeen opens a file for one who goes by its Stat. In a branch or a transaction another file may have taken its place,
+// whose bytes must not get the type and metadata of the first.
+func openAsSeen(ctx context.Context, c *client.Client, file client.Address, seen client.Stat) (*client.VerifiedReader, error) {
+	r, err := c.OpenVerified(ctx, file.Pin(seen.At))
+	if err == nil && (r.ContentType != seen.ContentType || !maps.Equal(r.Metadata, seen.Metadata)) {
+		_ = r.Close()
+		return nil, errs.New(errs.Conflict, "%s has been replaced while it was being read", file)
+	}
+	return r, err
+}
+
 // makeLink makes the link whatever it says. Nothing is written through it, and root allows no way out of the folder.
 func (f fetcher) makeLink(ctx context.Context, file client.Address, stat client.Stat, name string) error {
-	r, err := f.client.OpenVerified(ctx, file.Pin(stat.At))
+	r, err := openAsSeen(ctx, f.client, file, stat)
 	if err != nil {
 		return err
 	}

@@ -82,10 +82,11 @@ func (a *app) nsSetCommand() *cobra.Command {
 			if settings == (client.Settings{}) && public == nil {
 				return invalid("no setting was given; see `varve ns set --help`")
 			}
-			if err := a.confirmRetention(ctx, c, args[0], settings); err != nil {
+			seen, err := a.confirmRetention(ctx, c, args[0], settings)
+			if err != nil {
 				return err
 			}
-			ns, err := updateNamespace(ctx, c, args[0], settings, public)
+			ns, err := updateNamespace(ctx, c, args[0], settings, seen, public)
 			if err != nil {
 				return err
 			}
@@ -99,9 +100,9 @@ func (a *app) nsSetCommand() *cobra.Command {
 const publicHelp = "let anyone read it, history included, without a key; --public=false ends that"
 
 // updateNamespace makes up to two changes: who may read is for the root to say, and the settings for the namespace.
-func updateNamespace(ctx context.Context, c *client.Client, name string, settings client.Settings, public *bool) (client.Namespace, error) {
+func updateNamespace(ctx context.Context, c *client.Client, name string, settings client.Settings, seen *client.Settings, public *bool) (client.Namespace, error) {
 	if public == nil {
-		return c.UpdateNamespace(ctx, name, settings)
+		return c.UpdateNamespaceIf(ctx, name, settings, seen)
 	}
 	err := c.SetPublic(ctx, name, *public)
 	if err != nil {
@@ -111,7 +112,7 @@ func updateNamespace(ctx context.Context, c *client.Client, name string, setting
 	if settings == (client.Settings{}) {
 		ns, err = c.GetNamespace(ctx, name)
 	} else {
-		ns, err = c.UpdateNamespace(ctx, name, settings)
+		ns, err = c.UpdateNamespaceIf(ctx, name, settings, seen)
 	}
 	if err != nil {
 		return ns, partly(err, "--public was set, and then this failed")

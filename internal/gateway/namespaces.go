@@ -109,7 +109,8 @@ func (g *Gateway) ListNamespaces(ctx context.Context, _ *varvepb.ListNamespacesR
 
 // UpdateNamespace changes the settings that the request gives.
 func (g *Gateway) UpdateNamespace(ctx context.Context, r *varvepb.UpdateNamespaceRequest) (*varvepb.Namespace, error) {
-	if _, err := g.decide(ctx, r.Name, &pb.Command{Request: r.RequestId, Op: &pb.Command_Configure{Configure: cmp.Or(r.Settings, &varvepb.Settings{})}}); err != nil {
+	configure := &pb.Command_Configure{Configure: cmp.Or(r.Settings, &varvepb.Settings{})}
+	if _, err := g.decide(ctx, r.Name, &pb.Command{Request: r.RequestId, IfRetention: r.IfRetention, Op: configure}); err != nil {
 		return nil, err
 	}
 	updated, err := g.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
@@ -138,7 +139,7 @@ func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 		return nil, err
 	}
 	var doubt meta.Doubt
-	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty}}}, &doubt)
+	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty, IfNoHistory: r.IfNoHistory}}}, &doubt)
 	if err == nil && sealed.Error != nil {
 		err = sealed.Error
 	}

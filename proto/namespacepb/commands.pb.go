@@ -276,6 +276,8 @@ type Command struct {
 	// Leases ride with any command, so that they need no entries of their own. These apply after it, whatever its result.
 	AlsoReserve *Reserve    `protobuf:"bytes,40,opt,name=also_reserve,json=alsoReserve,proto3" json:"also_reserve,omitempty"`
 	AlsoEnd     []*EndLease `protobuf:"bytes,41,rep,name=also_end,json=alsoEnd,proto3" json:"also_end,omitempty"`
+	// For configure, as in an UpdateNamespaceRequest.
+	IfRetention *varvepb.Settings `protobuf:"bytes,431,opt,name=if_retention,json=ifRetention,proto3" json:"if_retention,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Commit
@@ -353,6 +355,13 @@ func (x *Command) GetAlsoReserve() *Reserve {
 func (x *Command) GetAlsoEnd() []*EndLease {
 	if x != nil {
 		return x.AlsoEnd
+	}
+	return nil
+}
+
+func (x *Command) GetIfRetention() *varvepb.Settings {
+	if x != nil {
+		return x.IfRetention
 	}
 	return nil
 }
@@ -2195,6 +2204,7 @@ func (x *TellStores) GetStores() []*Store {
 type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IfEmpty       bool                   `protobuf:"varint,1,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	IfNoHistory   bool                   `protobuf:"varint,430,opt,name=if_no_history,json=ifNoHistory,proto3" json:"if_no_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2232,6 +2242,13 @@ func (*Seal) Descriptor() ([]byte, []int) {
 func (x *Seal) GetIfEmpty() bool {
 	if x != nil {
 		return x.IfEmpty
+	}
+	return false
+}
+
+func (x *Seal) GetIfNoHistory() bool {
+	if x != nil {
+		return x.IfNoHistory
 	}
 	return false
 }
@@ -5458,11 +5475,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0erecheck_raises\x18\xd6\x02 \x01(\bR\rrecheckRaises\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +
 	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\x12&\n" +
-	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\"\xa2\v\n" +
+	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\"\xda\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
-	"\balso_end\x18) \x03(\v2\x19.varve.namespace.EndLeaseR\aalsoEnd\x121\n" +
+	"\balso_end\x18) \x03(\v2\x19.varve.namespace.EndLeaseR\aalsoEnd\x126\n" +
+	"\fif_retention\x18\xaf\x03 \x01(\v2\x12.varve.v1.SettingsR\vifRetention\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x17.varve.namespace.CommitH\x00R\x06commit\x121\n" +
 	"\x06settle\x18\x03 \x01(\v2\x17.varve.namespace.SettleH\x00R\x06settle\x12J\n" +
 	"\x0fcreate_snapshot\x18\x04 \x01(\v2\x1f.varve.namespace.CreateSnapshotH\x00R\x0ecreateSnapshot\x12J\n" +
@@ -5599,9 +5617,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"TellStores\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
-	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
+	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"F\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\x80\x05\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
+	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\"\x80\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -6032,147 +6051,148 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	64,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	24,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	25,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	21,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	22,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	23,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	65,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
-	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
-	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	10,  // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	24,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	25,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	26,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	27,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	9,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	11,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	12,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	13,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	15,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	16,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	19,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	17,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	18,  // 23: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
-	8,   // 24: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
-	5,   // 25: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	20,  // 26: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	66,  // 27: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	67,  // 28: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	68,  // 29: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	69,  // 30: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	66,  // 31: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 32: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	70,  // 33: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	71,  // 34: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	67,  // 35: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	68,  // 36: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	68,  // 37: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	66,  // 38: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	72,  // 39: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	14,  // 40: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	72,  // 41: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	73,  // 42: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	73,  // 43: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	52,  // 44: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	74,  // 45: varve.namespace.Change.change:type_name -> varve.v1.Change
-	75,  // 46: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	76,  // 47: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	77,  // 48: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	78,  // 49: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	68,  // 50: varve.namespace.Result.error:type_name -> varve.v1.Error
-	79,  // 51: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	29,  // 52: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	28,  // 53: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	80,  // 54: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	81,  // 55: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	28,  // 56: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	82,  // 57: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	33,  // 58: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	34,  // 59: varve.namespace.Query.list:type_name -> varve.namespace.List
-	54,  // 60: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	55,  // 61: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	56,  // 62: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	35,  // 63: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	36,  // 64: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	37,  // 65: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	40,  // 66: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	41,  // 67: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	42,  // 68: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	48,  // 69: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	51,  // 70: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	83,  // 71: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	84,  // 72: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	85,  // 73: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	86,  // 74: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	31,  // 75: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	38,  // 76: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	60,  // 77: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	66,  // 78: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	43,  // 79: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	87,  // 80: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	75,  // 81: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 82: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 83: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	64,  // 84: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	72,  // 85: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	66,  // 86: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 87: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	72,  // 88: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	72,  // 89: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	46,  // 90: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	44,  // 91: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	61,  // 92: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	66,  // 93: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	65,  // 94: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	72,  // 95: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	82,  // 96: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	44,  // 97: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	65,  // 98: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	72,  // 99: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	72,  // 100: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	65,  // 101: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	50,  // 102: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	62,  // 103: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	66,  // 104: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	63,  // 105: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	52,  // 106: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	78,  // 107: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	68,  // 108: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	58,  // 109: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	88,  // 110: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	89,  // 111: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	90,  // 112: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	59,  // 113: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	91,  // 114: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	92,  // 115: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	93,  // 116: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 117: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	43,  // 118: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	94,  // 119: varve.namespace.Answer.places:type_name -> varve.block.Place
-	49,  // 120: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	53,  // 121: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	95,  // 122: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	47,  // 123: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	96,  // 124: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	45,  // 125: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	32,  // 126: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	39,  // 127: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	97,  // 128: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	98,  // 129: varve.namespace.Located.file:type_name -> varve.v1.File
-	94,  // 130: varve.namespace.Located.places:type_name -> varve.block.Place
-	76,  // 131: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	75,  // 132: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	94,  // 133: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	82,  // 134: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	65,  // 135: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	82,  // 136: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	69,  // 137: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	94,  // 138: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	139, // [139:139] is the sub-list for method output_type
-	139, // [139:139] is the sub-list for method input_type
-	139, // [139:139] is the sub-list for extension type_name
-	139, // [139:139] is the sub-list for extension extendee
-	0,   // [0:139] is the sub-list for field type_name
+	65,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	4,   // 4: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
+	21,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	22,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	23,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	65,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	7,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
+	6,   // 10: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
+	10,  // 11: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	24,  // 12: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	25,  // 13: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	26,  // 14: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	27,  // 15: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	9,   // 16: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	11,  // 17: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	12,  // 18: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	13,  // 19: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	15,  // 20: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	16,  // 21: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	19,  // 22: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	17,  // 23: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	18,  // 24: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
+	8,   // 25: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
+	5,   // 26: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	20,  // 27: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	66,  // 28: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	67,  // 29: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	68,  // 30: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	69,  // 31: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	66,  // 32: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 33: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	70,  // 34: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	71,  // 35: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	67,  // 36: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	68,  // 37: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	68,  // 38: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	66,  // 39: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	72,  // 40: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	14,  // 41: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	72,  // 42: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	73,  // 43: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	73,  // 44: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	52,  // 45: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	74,  // 46: varve.namespace.Change.change:type_name -> varve.v1.Change
+	75,  // 47: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	76,  // 48: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	77,  // 49: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	78,  // 50: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	68,  // 51: varve.namespace.Result.error:type_name -> varve.v1.Error
+	79,  // 52: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	29,  // 53: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	28,  // 54: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	80,  // 55: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	81,  // 56: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	28,  // 57: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	82,  // 58: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	33,  // 59: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	34,  // 60: varve.namespace.Query.list:type_name -> varve.namespace.List
+	54,  // 61: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	55,  // 62: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	56,  // 63: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	35,  // 64: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	36,  // 65: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	37,  // 66: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	40,  // 67: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	41,  // 68: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	42,  // 69: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	48,  // 70: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	51,  // 71: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	83,  // 72: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	84,  // 73: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	85,  // 74: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	86,  // 75: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	31,  // 76: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	38,  // 77: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	60,  // 78: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	66,  // 79: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	43,  // 80: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	87,  // 81: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	75,  // 82: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 83: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 84: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	64,  // 85: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	72,  // 86: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	66,  // 87: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 88: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	72,  // 89: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	72,  // 90: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	46,  // 91: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	44,  // 92: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	61,  // 93: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	66,  // 94: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	65,  // 95: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	72,  // 96: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	82,  // 97: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	44,  // 98: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	65,  // 99: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	72,  // 100: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	72,  // 101: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	65,  // 102: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	50,  // 103: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	62,  // 104: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	66,  // 105: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	63,  // 106: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	52,  // 107: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	78,  // 108: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	68,  // 109: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	58,  // 110: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	88,  // 111: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	89,  // 112: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	90,  // 113: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	59,  // 114: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	91,  // 115: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	92,  // 116: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	93,  // 117: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 118: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	43,  // 119: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	94,  // 120: varve.namespace.Answer.places:type_name -> varve.block.Place
+	49,  // 121: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	53,  // 122: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	95,  // 123: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	47,  // 124: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	96,  // 125: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	45,  // 126: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	32,  // 127: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	39,  // 128: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	97,  // 129: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	98,  // 130: varve.namespace.Located.file:type_name -> varve.v1.File
+	94,  // 131: varve.namespace.Located.places:type_name -> varve.block.Place
+	76,  // 132: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	75,  // 133: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	94,  // 134: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	82,  // 135: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	65,  // 136: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	82,  // 137: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	69,  // 138: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	94,  // 139: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	140, // [140:140] is the sub-list for method output_type
+	140, // [140:140] is the sub-list for method input_type
+	140, // [140:140] is the sub-list for extension type_name
+	140, // [140:140] is the sub-list for extension extendee
+	0,   // [0:140] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

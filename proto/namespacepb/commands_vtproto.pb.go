@@ -73,6 +73,13 @@ func (m *Command) CloneVT() *Command {
 		}
 		r.AlsoEnd = tmpContainer
 	}
+	if rhs := m.IfRetention; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Settings }); ok {
+			r.IfRetention = vtpb.CloneVT()
+		} else {
+			r.IfRetention = proto.Clone(rhs).(*varvepb.Settings)
+		}
+	}
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isCommand_Op }).CloneVT()
 	}
@@ -920,6 +927,7 @@ func (m *Seal) CloneVT() *Seal {
 	}
 	r := new(Seal)
 	r.IfEmpty = m.IfEmpty
+	r.IfNoHistory = m.IfNoHistory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2450,6 +2458,30 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IfRetention != nil {
+		if vtmsg, ok := interface{}(m.IfRetention).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.IfRetention)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xfa
 	}
 	if len(m.AlsoEnd) > 0 {
 		for iNdEx := len(m.AlsoEnd) - 1; iNdEx >= 0; iNdEx-- {
@@ -4570,6 +4602,18 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfNoHistory {
+		i--
+		if m.IfNoHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IfEmpty {
 		i--
@@ -8348,6 +8392,16 @@ func (m *Command) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IfRetention != nil {
+		if size, ok := interface{}(m.IfRetention).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.IfRetention)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9249,6 +9303,9 @@ func (m *Seal) SizeVT() (n int) {
 	_ = l
 	if m.IfEmpty {
 		n += 2
+	}
+	if m.IfNoHistory {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12173,6 +12230,50 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Op = &Command_Vouch{Vouch: v}
+			}
+			iNdEx = postIndex
+		case 431:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.IfRetention == nil {
+				m.IfRetention = &varvepb.Settings{}
+			}
+			if unmarshal, ok := interface{}(m.IfRetention).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.IfRetention); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -15607,6 +15708,26 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfEmpty = bool(v != 0)
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

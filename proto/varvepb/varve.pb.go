@@ -3179,10 +3179,12 @@ func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
 }
 
 type UpdateNamespaceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	RequestId     *RequestId             `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Settings  *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	RequestId *RequestId             `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If set, it is a conflict unless keep_versions and keep_for_ms are as here. The other settings do not count.
+	IfRetention   *Settings `protobuf:"bytes,431,opt,name=if_retention,json=ifRetention,proto3" json:"if_retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3238,13 +3240,22 @@ func (x *UpdateNamespaceRequest) GetRequestId() *RequestId {
 	return nil
 }
 
+func (x *UpdateNamespaceRequest) GetIfRetention() *Settings {
+	if x != nil {
+		return x.IfRetention
+	}
+	return nil
+}
+
 type DeleteNamespaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// If set, only the namespace with this ID is deleted, and it is no error that it already has been.
 	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// It is a conflict if the newest version has a file.
-	IfEmpty       bool `protobuf:"varint,3,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	IfEmpty bool `protobuf:"varint,3,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	// It is a conflict if any older version is kept.
+	IfNoHistory   bool `protobuf:"varint,430,opt,name=if_no_history,json=ifNoHistory,proto3" json:"if_no_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3296,6 +3307,13 @@ func (x *DeleteNamespaceRequest) GetId() uint64 {
 func (x *DeleteNamespaceRequest) GetIfEmpty() bool {
 	if x != nil {
 		return x.IfEmpty
+	}
+	return false
+}
+
+func (x *DeleteNamespaceRequest) GetIfNoHistory() bool {
+	if x != nil {
+		return x.IfNoHistory
 	}
 	return false
 }
@@ -6373,16 +6391,18 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x16ListNamespacesResponse\x123\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x13.varve.v1.NamespaceR\n" +
-	"namespaces\"\x90\x01\n" +
+	"namespaces\"\xc8\x01\n" +
 	"\x16UpdateNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\bsettings\x18\x02 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x122\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"W\n" +
+	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x126\n" +
+	"\fif_retention\x18\xaf\x03 \x01(\v2\x12.varve.v1.SettingsR\vifRetention\"|\n" +
 	"\x16DeleteNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
-	"\bif_empty\x18\x03 \x01(\bR\aifEmpty\"\x19\n" +
+	"\bif_empty\x18\x03 \x01(\bR\aifEmpty\x12#\n" +
+	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\"\x19\n" +
 	"\x17DeleteNamespaceResponse\"\xb1\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
@@ -6793,106 +6813,107 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	41, // 24: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
 	40, // 25: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
 	4,  // 26: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	50, // 27: varve.v1.Change.put:type_name -> varve.v1.Put
-	51, // 28: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	52, // 29: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	53, // 30: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	88, // 31: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	4,  // 32: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	49, // 33: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	54, // 34: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	49, // 35: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	54, // 36: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	61, // 37: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,  // 38: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	60, // 39: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	61, // 40: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	89, // 41: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	61, // 42: varve.v1.File.blocks:type_name -> varve.v1.Block
-	60, // 43: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	4,  // 44: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,  // 45: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	68, // 46: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	71, // 47: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	74, // 48: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	61, // 49: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,  // 50: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	54, // 51: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,  // 52: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	83, // 53: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,  // 54: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20, // 55: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30, // 56: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32, // 57: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33, // 58: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35, // 59: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	37, // 60: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	13, // 61: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14, // 62: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15, // 63: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16, // 64: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18, // 65: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	42, // 66: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	43, // 67: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	44, // 68: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	46, // 69: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	47, // 70: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	55, // 71: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	57, // 72: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	58, // 73: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	62, // 74: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	69, // 75: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	72, // 76: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	75, // 77: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	84, // 78: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,  // 79: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	77, // 80: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	78, // 81: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	79, // 82: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	79, // 83: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	81, // 84: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	64, // 85: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	65, // 86: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	66, // 87: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,  // 88: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21, // 89: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31, // 90: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29, // 91: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34, // 92: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	36, // 93: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	38, // 94: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	12, // 95: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12, // 96: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12, // 97: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17, // 98: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19, // 99: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	41, // 100: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	41, // 101: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	45, // 102: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	41, // 103: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	48, // 104: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,  // 105: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,  // 106: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	59, // 107: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	63, // 108: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	70, // 109: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	73, // 110: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	76, // 111: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	85, // 112: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,  // 113: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,  // 114: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,  // 115: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	80, // 116: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	83, // 117: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	82, // 118: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,  // 119: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,  // 120: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	67, // 121: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	88, // [88:122] is the sub-list for method output_type
-	54, // [54:88] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	40, // 27: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	50, // 28: varve.v1.Change.put:type_name -> varve.v1.Put
+	51, // 29: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	52, // 30: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	53, // 31: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	88, // 32: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	4,  // 33: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	49, // 34: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	54, // 35: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	49, // 36: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	54, // 37: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	61, // 38: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	4,  // 39: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	60, // 40: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	61, // 41: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	89, // 42: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	61, // 43: varve.v1.File.blocks:type_name -> varve.v1.Block
+	60, // 44: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	4,  // 45: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,  // 46: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	68, // 47: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	71, // 48: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	74, // 49: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	61, // 50: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,  // 51: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	54, // 52: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,  // 53: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	83, // 54: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	6,  // 55: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20, // 56: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30, // 57: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32, // 58: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33, // 59: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35, // 60: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	37, // 61: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	13, // 62: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14, // 63: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15, // 64: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16, // 65: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18, // 66: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	42, // 67: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	43, // 68: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	44, // 69: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	46, // 70: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	47, // 71: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	55, // 72: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	57, // 73: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	58, // 74: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	62, // 75: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	69, // 76: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	72, // 77: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	75, // 78: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	84, // 79: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,  // 80: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	77, // 81: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	78, // 82: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	79, // 83: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	79, // 84: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	81, // 85: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	64, // 86: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	65, // 87: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	66, // 88: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	7,  // 89: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21, // 90: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31, // 91: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29, // 92: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34, // 93: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	36, // 94: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	38, // 95: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	12, // 96: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12, // 97: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12, // 98: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17, // 99: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19, // 100: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	41, // 101: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	41, // 102: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	45, // 103: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	41, // 104: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	48, // 105: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,  // 106: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,  // 107: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	59, // 108: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	63, // 109: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	70, // 110: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	73, // 111: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	76, // 112: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	85, // 113: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,  // 114: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,  // 115: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,  // 116: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	80, // 117: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	83, // 118: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	82, // 119: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,  // 120: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,  // 121: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	67, // 122: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	89, // [89:123] is the sub-list for method output_type
+	55, // [55:89] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }

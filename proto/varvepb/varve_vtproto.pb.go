@@ -1109,6 +1109,7 @@ func (m *UpdateNamespaceRequest) CloneVT() *UpdateNamespaceRequest {
 	r.Name = m.Name
 	r.Settings = m.Settings.CloneVT()
 	r.RequestId = m.RequestId.CloneVT()
+	r.IfRetention = m.IfRetention.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1128,6 +1129,7 @@ func (m *DeleteNamespaceRequest) CloneVT() *DeleteNamespaceRequest {
 	r.Name = m.Name
 	r.Id = m.Id
 	r.IfEmpty = m.IfEmpty
+	r.IfNoHistory = m.IfNoHistory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4954,6 +4956,18 @@ func (m *UpdateNamespaceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfRetention != nil {
+		size, err := m.IfRetention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xfa
+	}
 	if m.RequestId != nil {
 		size, err := m.RequestId.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5013,6 +5027,18 @@ func (m *DeleteNamespaceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfNoHistory {
+		i--
+		if m.IfNoHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IfEmpty {
 		i--
@@ -8690,6 +8716,10 @@ func (m *UpdateNamespaceRequest) SizeVT() (n int) {
 		l = m.RequestId.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IfRetention != nil {
+		l = m.IfRetention.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8709,6 +8739,9 @@ func (m *DeleteNamespaceRequest) SizeVT() (n int) {
 	}
 	if m.IfEmpty {
 		n += 2
+	}
+	if m.IfNoHistory {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16765,6 +16798,42 @@ func (m *UpdateNamespaceRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 431:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.IfRetention == nil {
+				m.IfRetention = &Settings{}
+			}
+			if err := m.IfRetention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16878,6 +16947,26 @@ func (m *DeleteNamespaceRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfEmpty = bool(v != 0)
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfNoHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfNoHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -253,7 +253,7 @@ func (s step) serve(command *pb.Command) *pb.Result {
 	case *pb.Command_DeleteSnapshot:
 		return s.deleteSnapshot(op.DeleteSnapshot)
 	case *pb.Command_Configure:
-		return s.configure(op.Configure)
+		return s.configure(op.Configure, command.IfRetention)
 	case *pb.Command_Settle:
 		return failed(errs.New(errs.Unavailable, "the request had not reached the log, and is now cancelled; nothing was applied"))
 	}
@@ -299,7 +299,7 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 	case *pb.Command_Batch:
 		return s.commitBatch(op.Batch)
 	case *pb.Command_Seal:
-		return s.seal(op.Seal.GetIfEmpty())
+		return s.seal(op.Seal)
 	}
 	return failed(errs.New(errs.Invalid, "that command needs a request ID"))
 }
@@ -331,7 +331,7 @@ func (b budget) used() int { return b.rows.Work() + 4*len(b.blocks.touched) }
 func (b budget) spent() bool { return b.used() >= b.until }
 
 // seal makes the namespace refuse everything from now on, which is what lets the root delete it (rule 5).
-func (s step) seal(ifEmpty bool) *pb.Result {
+func (s step) seal(seal *pb.Seal) *pb.Result {
 	if s.header.SealIndex == 0 {
 		transactions := 0
 		for _, lease := range s.leases.open {
@@ -343,8 +343,11 @@ func (s step) seal(ifEmpty bool) *pb.Result {
 			return failed(errs.New(errs.Conflict, "the namespace still has snapshots (%d) or branches and open transactions (%d); remove or abort them first",
 				s.header.Snapshots, transactions))
 		}
-		if ifEmpty && s.header.Files > 0 {
+		if seal.GetIfEmpty() && s.header.Files > 0 {
 			return failed(errs.New(errs.Conflict, "the namespace still has files (%d)", s.header.Files))
+		}
+		if seal.GetIfNoHistory() && s.header.Oldest < s.header.Head {
+			return failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", s.header.Head-s.header.Oldest))
 		}
 		s.header.SealIndex = s.index
 	}

@@ -102,7 +102,11 @@ func CheckProtection(s *varvepb.Settings, protection string) error {
 }
 
 // configure changes the settings. Blocks that are already stored are never made weaker.
-func (s step) configure(change *varvepb.Settings) *pb.Result {
+func (s step) configure(change, ifRetention *varvepb.Settings) *pb.Result {
+	if now := s.header.Settings; ifRetention != nil &&
+		(now.GetKeepVersions() != ifRetention.GetKeepVersions() || now.GetKeepForMs() != ifRetention.GetKeepForMs()) {
+		return failed(errs.New(errs.Conflict, "somebody has changed the namespace's retention meanwhile; no setting was changed"))
+	}
 	settings := overlay(s.header.Settings, change)
 	if settings.GetBlockSize() != s.header.Settings.GetBlockSize() {
 		return failed(errs.New(errs.Invalid, "a namespace's block size is fixed when it is created"))
