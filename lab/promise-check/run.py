@@ -34,7 +34,7 @@ class Run:
     def __init__(self, args, folder):
         self.args, self.folder, self.done, self.serial = args, folder, threading.Event(), itertools.count(1)
         self.rng, self.seeds, self.everyone, self.scraped, self.cut_packets = random.Random(args.seed), random.Random(-args.seed), [], {}, 0
-        self.revoked, self.twin, self.config_file, self.founder = [], None, folder / "config.json", folder / "founder"
+        self.revoked, self.ids, self.twin, self.config_file, self.founder = [], {}, None, folder / "config.json", folder / "founder"
         self.rec = {part: [] for part in PARTS} | {"final": {}, "totals": collections.Counter(), "peaks": collections.Counter(), "max_log": MAX_LOG}
 
     def go(self):
@@ -68,6 +68,7 @@ class Run:
             client = Client(self, ns)
             if ns != "grown":
                 client.insist("CreateNamespace", id=self.rng.getrandbits(62) | 1 << 40, replicas=5 if ns == "stripe" else 3, settings=settings)
+            self.ids[ns] = client.insist("GetNamespace")["id"]
             if ns in BUSY:
                 self.write_keepsakes(client)
             calls, made = client.until_answered("CreateSnapshot", name="cited", request_id=client.request_id())

@@ -30,9 +30,10 @@ def sign(key, verb, host, path, query, headers, body):
     return headers | {"authorization": f"AWS4-HMAC-SHA256 Credential={key['access_key']}/{scope}, SignedHeaders={';'.join(names)}, Signature={secret.hex()}"}
 
 
-def version_of(headers):
-    """What a transaction has written itself has none."""
-    return int(re.sub(r"\D", "", headers.get("X-Amz-Version-Id", "").partition("_")[0]) or 0)
+def version_of(headers, namespace_id):
+    """What a transaction has written itself has none. Nor has an ID that is malformed, or bound to any other namespace."""
+    found = re.fullmatch(rf"v(\d+)(_{namespace_id})?", headers.get("X-Amz-Version-Id", ""))
+    return int(found[1]) if found else 0
 
 
 class S3Job(Job):
@@ -48,7 +49,7 @@ class S3Job(Job):
     def get(self, ref, path, size=0):
         span = sorted(self.rng.choices(range(size), k=2)) if size and self.rng.random() < .3 else []
         call, reply = self.s3("GET", ref, path, headers=span and {"range": "bytes=%d-%d" % tuple(span)})
-        got = reply and [version_of(reply[0]), digest(self.ns, reply[1])]
+        got = reply and [version_of(reply[0], self.run.ids[self.ns]), digest(self.ns, reply[1])]
         return self.note("get", ref, call, path=path, span=span, got=got, at=reply and int(reply[0]["Varve-At"]), etag=reply and reply[0]["ETag"], via="P67")
 
     def list_objects(self, ref):
@@ -69,7 +70,7 @@ class S3Job(Job):
         call, reply = self.s3("PUT", "", path, body=content(token), headers=headers, **more)
         if reply:
             self.run.observe("P72", "an ETag is the MD5", reply[0]["ETag"] == f'"{hashlib.md5(content(token)).hexdigest()}"', [True], write["id"])
-        return self.tried(write, call, reply and {"version": version_of(reply[0]), "replayed": False})
+        return self.tried(write, call, reply and {"version": version_of(reply[0], self.run.ids[self.ns]), "replayed": False})
 
     def plan_object(self, path, **more):
         """A PUT writes one file, and so no z/<id>. It is known in the end by its bytes."""
