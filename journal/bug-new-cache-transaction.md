@@ -10,3 +10,7 @@ The files of `open_files` were uploaded at once, and so stayed when the transact
 **Test.** `test_a_write_in_a_transaction_ends_as_that_does` in `python/tests/test_cached_writers.py`. All ten cases failed without the fix.
 
 **Cost.** None. `filecache::` has no transactions of its own, and still uploads each file as it is closed.
+
+**What it had not committed was read by others.** A file that was closed in the transaction became the cache's copy at once, so that the transaction could read it. Every other user of the folder then read it too, though it might never be published,
+and their write of the path took its place in the transaction's own reads. The transaction now reads its own files, and makes copies of them only when it commits.
+`test_only_a_transaction_itself_reads_what_it_has_not_committed` and its neighbour, in `test_unfinished_copies.py`, failed without that.

@@ -17,7 +17,7 @@ from typing import Any
 
 from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem, WholeFileCacheFileSystem, WriteCachedTransaction
 
-from ._copies import count_writes, install, name_beside, remove, repeating, source_of, varve_beneath
+from ._copies import count_writes, install, name_beside, remove, repeating, source_of, varve_beneath, written_in_transaction
 from ._unwinding import check_noticeable, releases_exception, warn_if_unheard, warn_still_open, warn_unfinished
 from .errors import Invalid
 
@@ -80,16 +80,16 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
         return
     notes, mode = _Notes(options["fn"], writes=count_writes(options["fn"]), owned=True), options.get("mode", "wb")
     local = name_beside(notes.copy)
+    if not options.get("autocommit", True):
+        notes.follows = written_in_transaction(fs, path)
     try:
         if "a" in mode or "r" in mode:
             with suppress(*() if "r" in mode else (FileNotFoundError,)):
-                shutil.copyfile(source_of(notes.copy), local)
+                shutil.copyfile(notes.follows.fn if notes.follows else source_of(notes.copy), local)
         _open_plainly(file, fs, path, *arguments, **{**options, "fn": local})
     except BaseException:
         remove(local)
         raise
-    if not file.autocommit and os.path.exists(notes.copy):
-        notes.follows = next((each for each in list(fs.transaction.files) if each.path == path and each.closed), None)
     if "w" not in mode:
         notes.base, notes.new = _digest_local(local), "x" in mode
     file._varve, _files[local], _handles[local] = notes, file, file.fh
@@ -144,8 +144,7 @@ def _close(file: Any) -> None:
     _handles.pop(file.fn, None)
     with warn_if_unheard(file.path, notes.unheard and not notes.dropped):
         _close_plainly(file)
-    if not file.autocommit and notes.exception is None and not notes.dropped:  # The cache's transaction reads its own writes.
-        os.replace(shutil.copyfile(file.fn, name_beside(notes.copy)), notes.copy)
+    if not file.autocommit and notes.exception is None and not notes.dropped:
         _supersede(file)
 
 
@@ -184,7 +183,8 @@ def _commit(file: Any) -> None:
 
 
 def _open_many(cache: Any, files: Any, **options: Any) -> Any:
-    if "r" in files.mode and "+" in files.mode and varve_beneath(cache):  # It would change its copies, and never upload them.
+    # It would change its copies, and never upload them. And it notes which files they are only after their download.
+    if "r" in files.mode and ("+" in files.mode or cache.check_files) and varve_beneath(cache):
         return [cache._open(file.path, files.mode, **options) for file in files]
     if "r" not in files.mode and cache._intrans and cache.transaction_type is WriteCachedTransaction and varve_beneath(cache):
         # It would upload them whatever became of its transaction.
@@ -229,7 +229,7 @@ def _complete(transaction: Any, commit: bool = True) -> None:
         if ours and not committed:
             for file in ours:
                 file._varve.dropped = True
-                remove(file._varve.copy)  # Or the cache would serve it as the file.
+                remove(file._varve.copy)  # It may be old.
             if transaction.fs is not None:  # Or the cache would stay in it, and never upload what is written later.
                 _complete_plainly(transaction, False)
     for file in ours if committed else ():

@@ -14,6 +14,8 @@ from dataclasses import dataclass, field
 from functools import partial, wraps
 from typing import Any
 
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem, WholeFileCacheFileSystem
 
 # Each needs another failed or overtaken write in just that moment. An error that outlasts them has some other cause.
@@ -144,18 +146,31 @@ def source_of(copy: str) -> str:
     return copy if looks is None or os.path.exists(copy) else str(looks.aside.get(os.path.abspath(copy), copy))
 
 
+def written_in_transaction(cache: Any, path: str) -> Any:
+    """The newest whole file that the cache's transaction has for a path. It is no copy yet, since others would read that."""
+    for file in reversed(list(cache.transaction.files)) if cache._intrans else ():
+        notes = vars(file).get("_varve")
+        if notes and file.path == path and file.closed and not file.autocommit and notes.exception is None and not notes.dropped:
+            return file
+    return None
+
+
 def _noting(look: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
     @wraps(look)
     def check_file(cache: Any, path: str) -> Any:
         found = look(cache, path)
         if (looks := getattr(_thread, "looks", None)) is not None and varve_beneath(cache):
             looks.copies.add(copy := os.path.abspath(_copy_of(cache, path := cache._strip_protocol(path))))
+            if own := written_in_transaction(cache, path):
+                looks.copies.add(os.path.abspath(found := own.fn))
             if not found and (aside := looks.aside.get(copy)):  # Or busy writers could overtake every attempt.
                 detail = {"original": path, "fn": aside, "blocks": True}
                 found = aside if isinstance(cache, SimpleCacheFileSystem) else (detail, aside)
             looks.last_missed = not found
             if not found:
                 looks.fetched.setdefault(copy, count_writes(copy))
+                if not isinstance(cache, SimpleCacheFileSystem):
+                    remove(copy)  # It would pass for the new one, which `filecache::` notes before it has it.
         return found
 
     return check_file
@@ -190,7 +205,7 @@ def _repeat(cache: Any, read: Callable[[], Any], aside: dict[str, str]) -> Any:
                 raise
         finally:
             _thread.looks = outer
-            for copy, writes in looks.fetched.items():  # A cache that decompresses writes its copy itself.
+            for copy, writes in looks.fetched.items():
                 _keep_unless_overtaken(cache, copy, writes)
 
 
@@ -207,6 +222,29 @@ def _open(cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
     return LocalTempFile(cache, path, mode=mode, fn=copy, **options)
 
 
+def _decompressing(fetch: Callable[..., None]) -> Callable[..., None]:
+    """fsspec's own fills the copy in place, where its beginning is read as the file: meanwhile, and for good after a failure."""
+
+    def fetch_whole(cache: Any, path: str, **options: Any) -> None:
+        if not cache.compression or not varve_beneath(cache) or not (place := placing(copy := _copy_of(cache, path))):
+            return fetch(cache, path, **options)
+        if not isinstance(cache, SimpleCacheFileSystem):
+            cache._make_local_details(path)
+        cache._mkcache()
+        cache._cache_size, local = None, name_beside(copy)
+        try:
+            with cache.fs._open(path, mode="rb", **options) as packed, open(local, "wb") as out:
+                plain = compr[get_compression(path, cache.compression)](packed, mode="rb")
+                while data := plain.read(5 << 20):
+                    out.write(data)
+            place(local)
+        finally:
+            remove(local)
+        cache.save_cache()
+
+    return fetch_whole
+
+
 def _cat_ranges(cache: Any, paths: Any, *arguments: Any, **options: Any) -> Any:
     """fsspec's own keeps a second copy for a path that is given as a URL, which no write would replace."""
     if varve_beneath(cache) and isinstance(paths, list | tuple):
@@ -220,3 +258,6 @@ WholeFileCacheFileSystem.cat = repeating(WholeFileCacheFileSystem.cat)
 SimpleCacheFileSystem.cat_ranges = repeating(_cat_ranges)
 WholeFileCacheFileSystem._check_file = _noting(WholeFileCacheFileSystem._check_file)
 SimpleCacheFileSystem._check_file = _noting(SimpleCacheFileSystem._check_file)
+for _kind in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
+    if _fetch := vars(_kind).get("_get_cached_file_before_open"):  # An older fsspec may have none.
+        _kind._get_cached_file_before_open = _decompressing(_fetch)

@@ -5,7 +5,7 @@ import os
 import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -14,7 +14,7 @@ from ._session import Session
 from ._sources import CHUNK_BYTES
 from ._trees import apply_attributes, entered, is_link, partial_name
 from .address import Address
-from .errors import Damaged, Invalid
+from .errors import Conflict, Damaged, Invalid
 from .reader import Download, Found, look_up
 from .transfers import SHARE_BYTES, Progress, Transfer
 
@@ -39,9 +39,9 @@ class Wanted:
     place: Callable[[str], None] | None = None
 
 
-def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
+def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int, changing: bool = False) -> None:
     transfer = Transfer(session, sum(file.size for file in files), progress, workers)
-    saver, plain = _Saver(session, transfer.count), [file for file in files if not is_link(file.metadata or {})]
+    saver, plain = _Saver(session, transfer.count, changing), [file for file in files if not is_link(file.metadata or {})]
     transfer.run([partial(saver.save, file) for file in plain if file.size <= SHARE_BYTES])
     large = [file for file in plain if file.size > SHARE_BYTES]
     for first in range(0, len(large), _LARGE_AT_ONCE):
@@ -56,6 +56,17 @@ def download(session: Session, files: Sequence[Wanted], progress: Progress | Non
 class _Saver:
     session: Session
     count: Callable[[int], None]
+    #: Whether the files lie in a branch or a transaction, where others may have taken their places since they were listed.
+    changing: bool
+
+    def _look_up(self, file: Wanted) -> tuple[Wanted, Found]:
+        """Gives the file the metadata that goes with the contents that are found."""
+        now, found = look_up(self.session, file.address)
+        if file.metadata is None:
+            return file, found
+        if is_link(now.metadata) != is_link(file.metadata):
+            raise Conflict(f"{file.address} has been replaced while it was being read")
+        return replace(file, metadata=now.metadata), found
 
     def save(self, file: Wanted) -> None:
         with self.draft(file) as tasks:
@@ -65,7 +76,8 @@ class _Saver:
     def link(self, file: Wanted) -> None:
         if file.size > _MOST_LINK_BYTES:
             raise Invalid(f"{file.address} is marked as a link, but is too long for one")
-        target, temporary = b"".join(Download(self.session, file.address).chunks()), partial_name(file.local, os.urandom(8))
+        source = self._look_up(file)[1] if self.changing else file.address
+        target, temporary = b"".join(Download(self.session, source).chunks()), partial_name(file.local, os.urandom(8))
         with entered(file.local.parent, file.top) as folder:
             os.symlink(target, temporary, dir_fd=folder)
             try:
@@ -79,7 +91,7 @@ class _Saver:
     def draft(self, file: Wanted) -> Iterator[list[Callable[[], None]]]:
         """Gives the tasks that fill the file, which may run side by side, and afterwards gives it its name."""
         with entered(file.local.parent, file.top) as folder, _open_if_sized(folder, file) as there:
-            found = look_up(self.session, file.address)[1] if there is not None or file.size > KEPT_BYTES else None
+            file, found = self._look_up(file) if there is not None or file.size > KEPT_BYTES or self.changing else (file, None)
             if found and there is not None and _has_blocks(there, found):
                 self.count(file.size)
                 yield []

@@ -259,7 +259,8 @@ class Client:
         """Saves a file as `local`, or the contents of a folder under it, all from one version, and with their times, executable
         bits and links. It passes over what is there already, and a repeat goes on where it stopped."""
         with self.pinned(address) as pinned:
-            download(self._session, self._find(Address.parse(pinned), Path(local)), progress, workers)
+            at = Address.parse(pinned)
+            download(self._session, self._find(at, Path(local)), progress, workers, self._may_change(at))
 
     def _find(self, at: Address, local: Path) -> list[Wanted]:
         folder, files = self._files_at(at)

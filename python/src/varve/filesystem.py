@@ -223,8 +223,8 @@ class VarveFileSystem(AbstractFileSystem):
                 return
             # Namespaces share no blocks, and a branch has no version to copy from.
             # The copy commits first, so a failure between the two commits loses nothing.
-            seen = self._locate(path1)
-            file, content = self.client.stat(seen), call.exits.enter_context(self.client.open(seen))
+            content: Any = call.exits.enter_context(self.client.open(self._locate(path1)))
+            file = content.raw.file  # One look, since a branch is not pinned.
             changes.append(Put(to.path, content, content_type=file.content_type, metadata=file.metadata))
             if move:
                 call.changes[source.with_path("")].append(Delete(source.path, **_unchanged(file)))

@@ -1,0 +1,13 @@
+# Bug. A cache served a part of a file, or an old one that it had been told to check
+
+**How it showed.** Through fsspec's caches with `compression`, a download that broke off left its beginning, which every later read took for the whole file. A reader who came during the download got a part too.
+`filecache::` with `check_files` went on serving its old copy after the download of the new one had failed, or if `open_files` was overtaken by a write.
+
+**Cause.** fsspec decompresses straight into the copy. `filecache::` notes which file a copy is before it has fetched that, and `open_files` asks only afterwards.
+
+**Fix.** For Varve a file is decompressed under another name, and placed like any download. A copy that `filecache::` has found old is removed at once. With `check_files`, `open_files` opens each file as `open` does.
+
+**Tests.** The first four of `python/tests/test_unfinished_copies.py`. All seven cases failed without the fix.
+
+**Cost.** An expired copy is downloaded again even if the file is the same. With `check_files`, `open_files` downloads one file after another.
+The first part needs an fsspec that has `_get_cached_file_before_open`, as the tested one does.
