@@ -152,6 +152,9 @@ func (t *Transaction) Commit(ctx context.Context, options PublishOptions) (Outco
 		return Outcome{}, err
 	}
 	w := write{client: t.client, namespace: t.Namespace, advice: "commit it again: a transaction commits at most once"}
+	if names.IsName(t.Ref) {
+		w.advice = "merge it again, unless a new branch has been given its name: a branch is merged at most once"
+	}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		in := &varvepb.CommitTransactionRequest{Namespace: t.Namespace, Transaction: t.Ref, Options: options.encode(id), OnConflict: string(options.OnConflict)}
 		return t.client.call(ctx, gateway, "CommitTransaction", in, out)
@@ -167,7 +170,7 @@ func (t *Transaction) Abort(ctx context.Context) error {
 	in := &varvepb.TransactionRequest{Namespace: t.Namespace, Transaction: t.Ref}
 	if names.IsName(t.Ref) {
 		// A branch's name can be given again, so a late copy of this request must do nothing.
-		w := write{client: t.client, namespace: t.Namespace, advice: "it is safe to delete it again"}
+		w := write{client: t.client, namespace: t.Namespace, advice: "delete it again, unless a new branch has been given its name"}
 		w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
 			in.RequestId = id
 			return t.client.call(ctx, gateway, "AbortTransaction", in, &varvepb.AbortTransactionResponse{})

@@ -9,5 +9,9 @@
 
 **Tests.** The first four of `python/tests/test_unfinished_copies.py`. All seven cases failed without the fix.
 
+**Another download's beginning.** With no option at all, a download that a write overtook in the middle of its renames read whatever had its passing name by then, which was the next download's empty or partial file.
+Twelve readers beside one writer met that 4 times in about 1,800 reads of `filecache::` with `check_files` or a short expiry. It came with [the fix for old copies](bug-new-cache-old-copy.md). It now checks that the file is its own, and else reads again.
+`test_an_overtaken_download_does_not_take_the_next_one_s_beginning_for_its_own` failed without that.
+
 **Cost.** An expired copy is downloaded again even if the file is the same. With `check_files`, `open_files` downloads one file after another.
 The first part needs an fsspec that has `_get_cached_file_before_open`, as the tested one does.

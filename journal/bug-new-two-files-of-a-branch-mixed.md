@@ -12,3 +12,6 @@ The command line compares the two looks, and is a `conflict` if they differ.
 **Tests.** `TestACopyOutOfABranchDoesNotMixTwoFiles`, `TestALinkIsNotMadeOfTheFileThatHasReplacedItOnABranch`, and the two `…does_not_mix_two_files` of `python/tests/test_branches.py`. All failed without the fix.
 
 **Cost.** Such a command must be repeated. Python's `download` makes one more request for each small file of a branch or transaction, and one in all for a snapshot.
+
+After `unknown`, both clients also called it safe to merge or delete a branch again. They now add that it is not if a new branch has been given its name. Their own retries were never at risk:
+`TestARetryAfterALostReplyDoesNothingToWhatHasComeSince`.

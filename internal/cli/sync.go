@@ -86,7 +86,8 @@ by their blocks' hashes, never by time. What --include and --exclude leave out i
 
 Upwards, only blocks that the namespace lacks are sent; and if nothing differs, no version is made.
 A file that ` + "`varve lost`" + ` lists is sent again, which heals it.
-If another writer changes one of the same paths meanwhile, the sync is a conflict and applies nothing.`
+If another writer changes one of the same paths meanwhile, the sync is a conflict and applies nothing.
+That is not so for another writer in the same branch or transaction.`
 	s.addUploading(s.addTo(command))
 	s.resumable = true
 	s.addPatterns(command)

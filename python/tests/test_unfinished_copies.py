@@ -83,3 +83,20 @@ def test_a_transaction_goes_on_from_its_own_write_and_not_from_a_neighbours(clie
         assert simple.cat(f"{ns}/a") == b"1"
         write(simple, f"{ns}/a", "ab", b"2")
     assert client.read(f"{ns}/a") == simple.cat(f"{ns}/a") == b"12"
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+def test_an_overtaken_download_does_not_take_the_next_one_s_beginning_for_its_own(client, ns, tmp_path, kind, monkeypatch):
+    """All downloads of a path grow under one name, which is free again once the first has been renamed."""
+    client.put(f"{ns}/a", b"old")
+    cache, rename = new_cache(kind, tmp_path), os.replace
+
+    def overtaken(source, target, **options):
+        monkeypatch.undo()
+        rename(source, target, **options)
+        write(new_cache(kind, tmp_path), f"{ns}/a", "wb", b"new")
+        with open(source, "xb") as beginning:
+            beginning.write(b"n")
+
+    monkeypatch.setattr(os, "replace", overtaken)
+    assert through_open(cache, f"{ns}/a") in (b"old", b"new")

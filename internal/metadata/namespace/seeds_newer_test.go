@@ -304,7 +304,7 @@ func (s *sim) wouldPutBack(t *modelTxn, onConflict string) files {
 // mayAwaitStores reports whether a small transaction may wait for the stores: for their word on itself, or a spill for that on another which holds it up.
 func (s *sim) mayAwaitStores(t *modelTxn, commit *pb.CommitTransaction) bool {
 	return commit.Unread || commit.AskAgain && commit.OnConflict == ours && slices.ContainsFunc(t.changes, restores) ||
-		t.isSpill() && s.machine.header.StagedCommit.GetHoldingIndex() != 0 && s.mayHoldUp(t.edits)
+		s.newer != nil && t.isSpill() && s.machine.header.StagedCommit.GetHoldingIndex() != 0 && s.mayHoldUp(t.edits)
 }
 
 // mayDoubtCopy reports whether a spill may wait to plan a copy again, as it does before it calls that one's condition false.
@@ -380,7 +380,7 @@ func (s *sim) observeNewer(t *modelTxn) {
 // holdsWriters reports whether a transaction has been overtaken, and may keep others from what it has claimed while it asks again.
 func (s *sim) holdsWriters(t *modelTxn) bool {
 	l := s.machine.header.StagedCommit
-	return t.waiting != nil && l.GetLease() == t.lease && l.HoldingIndex != 0
+	return s.newer != nil && t.waiting != nil && l.GetLease() == t.lease && l.HoldingIndex != 0
 }
 
 // waitsForLeader reports whether work is left that Advance alone would not be sent for.

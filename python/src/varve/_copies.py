@@ -124,11 +124,13 @@ class _Looks:
         return isinstance(error, TypeError) and self.last_missed
 
     def place(self, copy: str, download: str) -> None:
-        if not _bring(download, copy, self.fetched[copy]):
-            remove(copy)  # It may be one that has expired.
-            with suppress(FileNotFoundError):
-                os.replace(download, aside := name_beside(copy))
-                self.aside[copy] = aside
+        with suppress(FileNotFoundError):
+            ours = os.stat(download)
+            if not _bring(download, copy, self.fetched[copy]):
+                remove(copy)  # It may be one that has expired.
+                if os.path.samestat(ours, os.stat(download)):  # If it has gone, the next download may have its name.
+                    os.replace(download, aside := name_beside(copy))
+                    self.aside[copy] = aside
 
 
 _thread = threading.local()

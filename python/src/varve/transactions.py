@@ -132,6 +132,8 @@ class Transaction:
         """
         request = {**self._request(), "on_conflict": on_conflict or self._on_conflict}
         advice = f"commit {self.url()} again: a transaction commits at most once"
+        if not self._address.in_transaction:
+            advice = f"merge {self.url()} again, unless a new branch has been given its name: a branch is merged at most once"
         try:
             outcome = Outcome._decode(
                 self._client._session.write(
@@ -157,6 +159,7 @@ class Transaction:
         if self._address.in_transaction:
             session.change(self.namespace, "AbortTransaction", self._request(), advice)
         else:
+            advice = "delete it again, unless a new branch has been given its name"
             # A branch's name can be given again, so a late copy of this request must do nothing.
             session.write(self.namespace, "AbortTransaction", lambda id: {**self._request(), "request_id": id}, advice)
 
