@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -285,6 +285,8 @@ type Command struct {
 	// Leases ride with any command, so that they need no entries of their own. These apply after it, whatever its result.
 	AlsoReserve *Reserve    `protobuf:"bytes,40,opt,name=also_reserve,json=alsoReserve,proto3" json:"also_reserve,omitempty"`
 	AlsoEnd     []*EndLease `protobuf:"bytes,41,rep,name=also_end,json=alsoEnd,proto3" json:"also_end,omitempty"`
+	// For configure, as in an UpdateNamespaceRequest.
+	IfRetention *varvepb.Settings `protobuf:"bytes,431,opt,name=if_retention,json=ifRetention,proto3" json:"if_retention,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Commit
@@ -362,6 +364,13 @@ func (x *Command) GetAlsoReserve() *Reserve {
 func (x *Command) GetAlsoEnd() []*EndLease {
 	if x != nil {
 		return x.AlsoEnd
+	}
+	return nil
+}
+
+func (x *Command) GetIfRetention() *varvepb.Settings {
+	if x != nil {
+		return x.IfRetention
 	}
 	return nil
 }
@@ -2240,6 +2249,7 @@ func (x *TellStores) GetStores() []*Store {
 type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IfEmpty       bool                   `protobuf:"varint,1,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	IfNoHistory   bool                   `protobuf:"varint,430,opt,name=if_no_history,json=ifNoHistory,proto3" json:"if_no_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2277,6 +2287,13 @@ func (*Seal) Descriptor() ([]byte, []int) {
 func (x *Seal) GetIfEmpty() bool {
 	if x != nil {
 		return x.IfEmpty
+	}
+	return false
+}
+
+func (x *Seal) GetIfNoHistory() bool {
+	if x != nil {
+		return x.IfNoHistory
 	}
 	return false
 }
@@ -2548,6 +2565,7 @@ type Query struct {
 	//	*Query_ListHeld
 	//	*Query_ListReferences
 	//	*Query_FindCall
+	//	*Query_CheckDate
 	Op            isQuery_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2777,6 +2795,15 @@ func (x *Query) GetFindCall() *FindCall {
 	return nil
 }
 
+func (x *Query) GetCheckDate() *CheckDate {
+	if x != nil {
+		if x, ok := x.Op.(*Query_CheckDate); ok {
+			return x.CheckDate
+		}
+	}
+	return nil
+}
+
 type isQuery_Op interface {
 	isQuery_Op()
 }
@@ -2861,6 +2888,10 @@ type Query_FindCall struct {
 	FindCall *FindCall `protobuf:"bytes,205,opt,name=find_call,json=findCall,proto3,oneof"`
 }
 
+type Query_CheckDate struct {
+	CheckDate *CheckDate `protobuf:"bytes,415,opt,name=check_date,json=checkDate,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -2901,6 +2932,53 @@ func (*Query_ListReferences) isQuery_Op() {}
 
 func (*Query_FindCall) isQuery_Op() {}
 
+func (*Query_CheckDate) isQuery_Op() {}
+
+// CheckDate asks whether versions whose times are out of order, and which do not note that, could mislead the look-up of a moment.
+type CheckDate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDate) Reset() {
+	*x = CheckDate{}
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDate) ProtoMessage() {}
+
+func (x *CheckDate) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDate.ProtoReflect.Descriptor instead.
+func (*CheckDate) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CheckDate) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // ListHeld asks for a page of the packs that have a shard on a node. Even a replica in recovery answers it.
 type ListHeld struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2916,7 +2994,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3006,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3019,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -2987,7 +3065,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3077,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3090,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -3062,7 +3140,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3152,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3165,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Locate) GetPath() string {
@@ -3153,7 +3231,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3243,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3256,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *List) GetPrefix() string {
@@ -3234,7 +3312,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3324,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3337,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Log) GetPath() string {
@@ -3295,7 +3373,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3385,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3398,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -3361,7 +3439,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3451,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3464,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Find) GetProtection() string {
@@ -3422,7 +3500,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3512,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3525,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -3521,7 +3599,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3611,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3624,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -3628,7 +3706,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3718,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3731,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -3674,7 +3752,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3764,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3777,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -3732,7 +3810,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3822,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3835,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -3823,7 +3901,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3913,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3926,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -3889,7 +3967,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +3979,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +3992,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -3949,7 +4027,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4039,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4052,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -4038,7 +4116,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4128,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4141,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -4129,7 +4207,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4219,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4232,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -4195,7 +4273,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4285,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4298,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -4274,7 +4352,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4286,7 +4364,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4299,7 +4377,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -4358,7 +4436,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4448,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4383,7 +4461,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -4442,7 +4520,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4454,7 +4532,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4467,7 +4545,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -4506,7 +4584,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4596,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4609,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -4580,7 +4658,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4670,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4683,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -4630,7 +4708,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4642,7 +4720,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4655,7 +4733,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 type ListSnapshots struct {
@@ -4667,7 +4745,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4679,7 +4757,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4692,7 +4770,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -4717,7 +4795,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4807,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4820,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -4806,14 +4884,16 @@ type Answer struct {
 	Voters     []uint64    `protobuf:"fixed64,44,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	References *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
 	// Unset if the call has not succeeded.
-	Call          *Key `protobuf:"bytes,205,opt,name=call,proto3" json:"call,omitempty"`
+	Call *Key `protobuf:"bytes,205,opt,name=call,proto3" json:"call,omitempty"`
+	// The version that the moment of a CheckDate names, or 0 if its look-up cannot be misled.
+	DatedVersion  uint64 `protobuf:"varint,415,opt,name=dated_version,json=datedVersion,proto3" json:"dated_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4825,7 +4905,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4838,7 +4918,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -5044,6 +5124,13 @@ func (x *Answer) GetCall() *Key {
 	return nil
 }
 
+func (x *Answer) GetDatedVersion() uint64 {
+	if x != nil {
+		return x.DatedVersion
+	}
+	return 0
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -5067,7 +5154,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5166,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5179,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -5205,7 +5292,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5217,7 +5304,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5230,7 +5317,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -5391,7 +5478,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5403,7 +5490,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5503,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -5446,7 +5533,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5458,7 +5545,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5471,7 +5558,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -5513,11 +5600,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +
 	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\x12&\n" +
 	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12(\n" +
-	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\"\xa2\v\n" +
+	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\"\xda\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
-	"\balso_end\x18) \x03(\v2\x19.varve.namespace.EndLeaseR\aalsoEnd\x121\n" +
+	"\balso_end\x18) \x03(\v2\x19.varve.namespace.EndLeaseR\aalsoEnd\x126\n" +
+	"\fif_retention\x18\xaf\x03 \x01(\v2\x12.varve.v1.SettingsR\vifRetention\x121\n" +
 	"\x06commit\x18\x02 \x01(\v2\x17.varve.namespace.CommitH\x00R\x06commit\x121\n" +
 	"\x06settle\x18\x03 \x01(\v2\x17.varve.namespace.SettleH\x00R\x06settle\x12J\n" +
 	"\x0fcreate_snapshot\x18\x04 \x01(\v2\x1f.varve.namespace.CreateSnapshotH\x00R\x0ecreateSnapshot\x12J\n" +
@@ -5659,9 +5747,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"TellStores\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
-	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"!\n" +
+	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"F\n" +
 	"\x04Seal\x12\x19\n" +
-	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\"\xa4\x05\n" +
+	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
+	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\"\xa4\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -5683,7 +5772,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xaa\t\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe8\t\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -5707,8 +5796,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\flist_uploads\x18  \x01(\v2\x1c.varve.namespace.ListUploadsH\x00R\vlistUploads\x128\n" +
 	"\tlist_held\x18U \x01(\v2\x19.varve.namespace.ListHeldH\x00R\blistHeld\x12J\n" +
 	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferences\x129\n" +
-	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCallB\x04\n" +
-	"\x02op\"v\n" +
+	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCall\x12<\n" +
+	"\n" +
+	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDateB\x04\n" +
+	"\x02op\"$\n" +
+	"\tCheckDate\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"v\n" +
 	"\bListHeld\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\"\n" +
@@ -5887,7 +5980,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xb2\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xd8\n" +
 	"\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
@@ -5926,7 +6019,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
 	"references\x12)\n" +
-	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\"\xe8\x02\n" +
+	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\x12$\n" +
+	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersion\"\xe8\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -5987,7 +6081,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -6020,220 +6114,223 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Result)(nil),                           // 28: varve.namespace.Result
 	(*Refusal)(nil),                          // 29: varve.namespace.Refusal
 	(*Query)(nil),                            // 30: varve.namespace.Query
-	(*ListHeld)(nil),                         // 31: varve.namespace.ListHeld
-	(*Held)(nil),                             // 32: varve.namespace.Held
-	(*Locate)(nil),                           // 33: varve.namespace.Locate
-	(*List)(nil),                             // 34: varve.namespace.List
-	(*Log)(nil),                              // 35: varve.namespace.Log
-	(*Diff)(nil),                             // 36: varve.namespace.Diff
-	(*Find)(nil),                             // 37: varve.namespace.Find
-	(*ListReferences)(nil),                   // 38: varve.namespace.ListReferences
-	(*References)(nil),                       // 39: varve.namespace.References
-	(*ListTransactions)(nil),                 // 40: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 41: varve.namespace.Judge
-	(*Survey)(nil),                           // 42: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 43: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 44: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 45: varve.namespace.Weak
-	(*Recodable)(nil),                        // 46: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 47: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 48: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 49: varve.namespace.Inspection
-	(*Need)(nil),                             // 50: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 51: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 52: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 53: varve.namespace.Inventories
-	(*Describe)(nil),                         // 54: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 55: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 56: varve.namespace.Census
-	(*Answer)(nil),                           // 57: varve.namespace.Answer
-	(*Located)(nil),                          // 58: varve.namespace.Located
-	(*Counted)(nil),                          // 59: varve.namespace.Counted
-	(*FindCall)(nil),                         // 60: varve.namespace.FindCall
-	(*Fallbacks_Found)(nil),                  // 61: varve.namespace.Fallbacks.Found
-	nil,                                      // 62: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 63: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 64: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 65: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 66: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 67: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 68: varve.v1.Error
-	(*Attempt)(nil),                          // 69: varve.namespace.Attempt
-	(Transaction_Kind)(0),                    // 70: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 71: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 72: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 73: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 74: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 75: varve.block.Block
-	(*Object)(nil),                           // 76: varve.namespace.Object
-	(Reuse)(0),                               // 77: varve.namespace.Reuse
-	(*Store)(nil),                            // 78: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 79: varve.v1.Outcome
-	(*Lease)(nil),                            // 80: varve.namespace.Lease
-	(*Header)(nil),                           // 81: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 82: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 83: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 84: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 85: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 86: varve.namespace.ListUploads
-	(Detail)(0),                              // 87: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 88: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 89: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 90: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 91: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 92: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 93: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 94: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 95: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 96: varve.namespace.Listing
-	(*Key)(nil),                              // 97: varve.namespace.Key
-	(*varvepb.File)(nil),                     // 98: varve.v1.File
+	(*CheckDate)(nil),                        // 31: varve.namespace.CheckDate
+	(*ListHeld)(nil),                         // 32: varve.namespace.ListHeld
+	(*Held)(nil),                             // 33: varve.namespace.Held
+	(*Locate)(nil),                           // 34: varve.namespace.Locate
+	(*List)(nil),                             // 35: varve.namespace.List
+	(*Log)(nil),                              // 36: varve.namespace.Log
+	(*Diff)(nil),                             // 37: varve.namespace.Diff
+	(*Find)(nil),                             // 38: varve.namespace.Find
+	(*ListReferences)(nil),                   // 39: varve.namespace.ListReferences
+	(*References)(nil),                       // 40: varve.namespace.References
+	(*ListTransactions)(nil),                 // 41: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 42: varve.namespace.Judge
+	(*Survey)(nil),                           // 43: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 44: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 45: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 46: varve.namespace.Weak
+	(*Recodable)(nil),                        // 47: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 48: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 49: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 50: varve.namespace.Inspection
+	(*Need)(nil),                             // 51: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 52: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 53: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 54: varve.namespace.Inventories
+	(*Describe)(nil),                         // 55: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 56: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 57: varve.namespace.Census
+	(*Answer)(nil),                           // 58: varve.namespace.Answer
+	(*Located)(nil),                          // 59: varve.namespace.Located
+	(*Counted)(nil),                          // 60: varve.namespace.Counted
+	(*FindCall)(nil),                         // 61: varve.namespace.FindCall
+	(*Fallbacks_Found)(nil),                  // 62: varve.namespace.Fallbacks.Found
+	nil,                                      // 63: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 64: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 65: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 66: varve.v1.Settings
+	(*blockpb.Pack)(nil),                     // 67: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 68: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 69: varve.v1.Error
+	(*Attempt)(nil),                          // 70: varve.namespace.Attempt
+	(Transaction_Kind)(0),                    // 71: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 72: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 73: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 74: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 75: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 76: varve.block.Block
+	(*Object)(nil),                           // 77: varve.namespace.Object
+	(Reuse)(0),                               // 78: varve.namespace.Reuse
+	(*Store)(nil),                            // 79: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 80: varve.v1.Outcome
+	(*Lease)(nil),                            // 81: varve.namespace.Lease
+	(*Header)(nil),                           // 82: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 83: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 84: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 85: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 86: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 87: varve.namespace.ListUploads
+	(Detail)(0),                              // 88: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 89: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 90: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 91: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 92: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 93: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 94: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 95: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 96: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 97: varve.namespace.Listing
+	(*Key)(nil),                              // 98: varve.namespace.Key
+	(*varvepb.File)(nil),                     // 99: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	64,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	65,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	24,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	25,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	4,   // 3: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	21,  // 4: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	22,  // 5: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	23,  // 6: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	65,  // 7: varve.namespace.Command.configure:type_name -> varve.v1.Settings
-	7,   // 8: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
-	6,   // 9: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	10,  // 10: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	24,  // 11: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	25,  // 12: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	26,  // 13: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	27,  // 14: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	9,   // 15: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	11,  // 16: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	12,  // 17: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	13,  // 18: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	15,  // 19: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	16,  // 20: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	19,  // 21: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	17,  // 22: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	18,  // 23: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
-	8,   // 24: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
-	5,   // 25: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	20,  // 26: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	66,  // 27: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	67,  // 28: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	68,  // 29: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	69,  // 30: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	66,  // 31: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 32: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	70,  // 33: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	71,  // 34: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	67,  // 35: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	68,  // 36: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	68,  // 37: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	66,  // 38: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	72,  // 39: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	14,  // 40: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	72,  // 41: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	73,  // 42: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	73,  // 43: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	52,  // 44: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	74,  // 45: varve.namespace.Change.change:type_name -> varve.v1.Change
-	75,  // 46: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	76,  // 47: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	77,  // 48: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	78,  // 49: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	68,  // 50: varve.namespace.Result.error:type_name -> varve.v1.Error
-	79,  // 51: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	29,  // 52: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	28,  // 53: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	80,  // 54: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	81,  // 55: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	28,  // 56: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	82,  // 57: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	33,  // 58: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	34,  // 59: varve.namespace.Query.list:type_name -> varve.namespace.List
-	54,  // 60: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	55,  // 61: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	56,  // 62: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	35,  // 63: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	36,  // 64: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	37,  // 65: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	40,  // 66: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	41,  // 67: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	42,  // 68: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	48,  // 69: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	51,  // 70: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	83,  // 71: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	84,  // 72: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	85,  // 73: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	86,  // 74: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	31,  // 75: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	38,  // 76: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	60,  // 77: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	66,  // 78: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	43,  // 79: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	87,  // 80: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	75,  // 81: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 82: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 83: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	64,  // 84: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	72,  // 85: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	66,  // 86: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 87: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	72,  // 88: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	72,  // 89: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	46,  // 90: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	44,  // 91: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	61,  // 92: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	66,  // 93: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	65,  // 94: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	72,  // 95: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	82,  // 96: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	44,  // 97: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	65,  // 98: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	72,  // 99: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	72,  // 100: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	65,  // 101: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	50,  // 102: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	62,  // 103: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	66,  // 104: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	63,  // 105: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	52,  // 106: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	78,  // 107: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	68,  // 108: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	58,  // 109: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	88,  // 110: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	89,  // 111: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	90,  // 112: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	59,  // 113: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	91,  // 114: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	92,  // 115: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	93,  // 116: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 117: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	43,  // 118: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	94,  // 119: varve.namespace.Answer.places:type_name -> varve.block.Place
-	49,  // 120: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	53,  // 121: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	95,  // 122: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	47,  // 123: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	96,  // 124: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	45,  // 125: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	32,  // 126: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	39,  // 127: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	97,  // 128: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	98,  // 129: varve.namespace.Located.file:type_name -> varve.v1.File
-	94,  // 130: varve.namespace.Located.places:type_name -> varve.block.Place
-	76,  // 131: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	75,  // 132: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	94,  // 133: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	82,  // 134: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	65,  // 135: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	82,  // 136: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	69,  // 137: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	94,  // 138: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	139, // [139:139] is the sub-list for method output_type
-	139, // [139:139] is the sub-list for method input_type
-	139, // [139:139] is the sub-list for extension type_name
-	139, // [139:139] is the sub-list for extension extendee
-	0,   // [0:139] is the sub-list for field type_name
+	66,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	4,   // 4: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
+	21,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	22,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	23,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	66,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	7,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
+	6,   // 10: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
+	10,  // 11: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	24,  // 12: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	25,  // 13: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	26,  // 14: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	27,  // 15: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	9,   // 16: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	11,  // 17: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	12,  // 18: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	13,  // 19: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	15,  // 20: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	16,  // 21: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	19,  // 22: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	17,  // 23: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	18,  // 24: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
+	8,   // 25: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
+	5,   // 26: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	20,  // 27: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	67,  // 28: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	68,  // 29: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	69,  // 30: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	70,  // 31: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	67,  // 32: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 33: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	71,  // 34: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	72,  // 35: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	68,  // 36: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	69,  // 37: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	69,  // 38: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	67,  // 39: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	73,  // 40: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	14,  // 41: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	73,  // 42: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	74,  // 43: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	74,  // 44: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	53,  // 45: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	75,  // 46: varve.namespace.Change.change:type_name -> varve.v1.Change
+	76,  // 47: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	77,  // 48: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	78,  // 49: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	79,  // 50: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	69,  // 51: varve.namespace.Result.error:type_name -> varve.v1.Error
+	80,  // 52: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	29,  // 53: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	28,  // 54: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	81,  // 55: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	82,  // 56: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	28,  // 57: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	83,  // 58: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	34,  // 59: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	35,  // 60: varve.namespace.Query.list:type_name -> varve.namespace.List
+	55,  // 61: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	56,  // 62: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	57,  // 63: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	36,  // 64: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	37,  // 65: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	38,  // 66: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	41,  // 67: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	42,  // 68: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	43,  // 69: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	49,  // 70: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	52,  // 71: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	84,  // 72: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	85,  // 73: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	86,  // 74: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	87,  // 75: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	32,  // 76: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	39,  // 77: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	61,  // 78: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	31,  // 79: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	67,  // 80: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	44,  // 81: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	88,  // 82: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	76,  // 83: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 84: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 85: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	65,  // 86: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	73,  // 87: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	67,  // 88: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 89: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	73,  // 90: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	73,  // 91: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	47,  // 92: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	45,  // 93: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	62,  // 94: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	67,  // 95: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	66,  // 96: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	73,  // 97: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	83,  // 98: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	45,  // 99: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	66,  // 100: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	73,  // 101: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	73,  // 102: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	66,  // 103: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	51,  // 104: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	63,  // 105: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	67,  // 106: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	64,  // 107: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	53,  // 108: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	79,  // 109: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	69,  // 110: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	59,  // 111: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	89,  // 112: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	90,  // 113: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	91,  // 114: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	60,  // 115: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	92,  // 116: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	93,  // 117: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	94,  // 118: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 119: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	44,  // 120: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	95,  // 121: varve.namespace.Answer.places:type_name -> varve.block.Place
+	50,  // 122: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	54,  // 123: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	96,  // 124: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	48,  // 125: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	97,  // 126: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	46,  // 127: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	33,  // 128: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	40,  // 129: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	98,  // 130: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	99,  // 131: varve.namespace.Located.file:type_name -> varve.v1.File
+	95,  // 132: varve.namespace.Located.places:type_name -> varve.block.Place
+	77,  // 133: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	76,  // 134: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	95,  // 135: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	83,  // 136: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	66,  // 137: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	83,  // 138: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	70,  // 139: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	95,  // 140: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	141, // [141:141] is the sub-list for method output_type
+	141, // [141:141] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -6291,16 +6388,17 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListHeld)(nil),
 		(*Query_ListReferences)(nil),
 		(*Query_FindCall)(nil),
+		(*Query_CheckDate)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[40].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[57].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[41].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
