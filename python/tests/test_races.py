@@ -45,6 +45,20 @@ def test_a_move_of_an_uncommitted_file_deletes_only_what_it_has_copied(client, f
     assert (fs.exists(work.url("a")), client.read(f"{other}/a")) == (False, b"newer")
 
 
+@pytest.mark.parametrize("source, target", [("d/a", "d/a"), ("d/*", "d/")])
+def test_a_copy_of_a_file_onto_itself_undoes_no_write(client, fs, ns, monkeypatch, source, target):
+    client.put(f"{ns}/d/a", b"old")
+    publish = fs._publish
+
+    def overwrite_before(*arguments):
+        client.put(f"{ns}/d/a", b"newer")
+        publish(*arguments)
+
+    monkeypatch.setattr(fs, "_publish", overwrite_before)
+    fs.copy(f"{ns}/{source}", f"{ns}/{target}")
+    assert client.read(f"{ns}/d/a") == b"newer"
+
+
 def test_an_etag_is_refused_where_it_would_not_be_obeyed(client, ns, work):
     client.put(f"{ns}/a", b"")
     with pytest.raises(varve.Invalid):

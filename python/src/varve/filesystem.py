@@ -212,7 +212,9 @@ class VarveFileSystem(AbstractFileSystem):
         with self._bulk() as call:
             if self.info(path1)["type"] == "directory":
                 return
-            source, to = self._locate(path1, write=move), self._locate(path2, write=True)
+            # From the call's version, a copy of a file onto itself would undo a write that has come since.
+            onto_itself = self._strip_protocol(path1) == self._strip_protocol(path2)
+            source, to = self._locate(path1, write=move or onto_itself), self._locate(path2, write=True)
             changes = call.changes[to.with_path("")]
             if source.host not in call.changing:
                 call.changing[source.host] = self.client._may_change(source)
