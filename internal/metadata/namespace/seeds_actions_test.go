@@ -50,6 +50,9 @@ func (s *sim) act() {
 	if s.newer != nil {
 		actions = append(actions, s.overtakeSome, s.overtakeSome, s.overtakeSome, s.repeatSome)
 	}
+	if s.watches() {
+		actions = append(actions, s.slideSpill, s.slideSpill, s.slideSpill)
+	}
 	for range 40 + s.IntN(160) {
 		oneOf(s, actions...)()
 		switch {

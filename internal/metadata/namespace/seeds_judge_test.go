@@ -33,6 +33,9 @@ func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
 	if result.GetSeekFrom() != "" {
 		command = command.CloneVT()
 		command.GetCommit().SeekFrom = result.SeekFrom
+		if commit := command.GetCommit(); s.watches() {
+			commit.SeekVersion, s.reached["search remembers its version"] = cmp.Or(commit.SeekVersion, &result.SeekVersion), true
+		}
 		return s.deliver(command)
 	}
 	return result

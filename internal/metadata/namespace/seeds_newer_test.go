@@ -29,18 +29,35 @@ func TestRandomHistoriesWithTheFieldsOfFormat3(t *testing.T) {
 	}
 }
 
+// These also draw what entries of format 3.10 lack: spills that watch their refs and wait for their twins, and searches that remember their version.
+func TestRandomHistoriesWithTheFieldsOfFormat4(t *testing.T) {
+	reached := runSeeds(t, func(s *sim) {
+		s.newer = drawNewer(s)
+		s.newer.watches = true
+	})
+	for _, path := range []string{"ref followed", "ref moved", "twin waits", "search remembers its version"} {
+		if t.Logf("%8d  %s", reached[path], path); reached[path] == 0 && *seedCount >= seedsToReachAll && !t.Failed() {
+			t.Errorf("no seed reached %q", path)
+		}
+	}
+}
+
 // newer is what a seed needs in order to draw and judge those fields.
 type newer struct {
 	// Each happens at one entry in so many, or with 0 never.
 	leaderChanges, roomEnds, halves int
 	recheckFrom                     uint64
+	// watches is for the fields of seeds_sources_test.go.
+	watches bool
 
 	clock, clockIndex uint64
 	short             bool
 	dressed           map[*pb.Command]bool
 	// read has the files that a write would have put back when the stores were asked, by its nonce.
-	read  map[string]files
-	calls map[string]modelCall
+	read map[string]files
+	// readAt has the newest version then.
+	readAt map[string]uint64
+	calls  map[string]modelCall
 	// words are by the commands that wait to commit.
 	words map[*pb.Command]*word
 	// undo has transactions as they were before the writes that wait for their jobs.
@@ -64,6 +81,7 @@ func drawNewer(s *sim) *newer {
 	return &newer{
 		leaderChanges: oneOf(s, 0, 20, 100), roomEnds: oneOf(s, 0, 0, 20, 60), halves: oneOf(s, 0, 1, 3), recheckFrom: s.Uint64N(200),
 		dressed: map[*pb.Command]bool{}, read: map[string]files{}, calls: map[string]modelCall{}, words: map[*pb.Command]*word{}, undo: map[*modelTxn]modelTxn{},
+		readAt: map[string]uint64{},
 	}
 }
 
@@ -100,6 +118,9 @@ func (s *sim) dress(command *pb.Command) {
 	switch op := command.Op.(type) {
 	case *pb.Command_Begin:
 		op.Begin.Holder = oneOf(s, "", "ada", "bo")
+		if n.watches && op.Begin.Kind == pb.Transaction_KIND_SPILL {
+			op.Begin.ExactConditions, op.Begin.WatchesSources, op.Begin.WaitsForTwins = true, true, true
+		}
 	case *pb.Command_DeleteSnapshot:
 		op.DeleteSnapshot.SayRemoved = !s.oneIn(4)
 	case *pb.Command_CommitTransaction:
@@ -137,11 +158,13 @@ func (s *sim) askStores(command *pb.Command) {
 	}
 	// A source that is not there yet is for the gateway to refuse.
 	if putsBack && !p.faults.certain() {
-		s.newer.read[string(command.Request.Nonce)] = putBackBy(p.edits)
+		s.newer.read[string(command.Request.Nonce)], s.newer.readAt[string(command.Request.Nonce)] = putBackBy(p.edits), s.newest()
 	}
 }
 
-func slidesInSim(c *pb.Change) bool { return strings.HasPrefix(sourceRef(c.Change), "~") }
+func slidesInSim(c *pb.Change) bool {
+	return strings.HasPrefix(sourceRef(c.Change), "~") && sourceRef(c.Change) != "~0"
+}
 
 // countBack is versionOf for a ref such as ~1.
 func (m *model) countBack(ref string) (version uint64, found bool) {
@@ -152,6 +175,9 @@ func (m *model) countBack(ref string) (version uint64, found bool) {
 
 // drawSource is drawRef for a change.
 func (s *sim) drawSource() string {
+	if s.watches() && s.oneIn(4) {
+		return "~0"
+	}
 	if s.newer != nil && s.oneIn(3) {
 		return fmt.Sprint("~", 1+s.IntN(3))
 	}
@@ -201,7 +227,15 @@ func (s *sim) checkAsked(command *pb.Command, all edits) {
 		breakf("its source has slid since the stores were asked, at version %d", *commit.AskedHead)
 	}
 	if read, asked := s.newer.read[string(command.Request.Nonce)]; asked && (commit.AskedHead != nil || len(commit.AskedStamp) > 0) {
-		wantRead(putBackBy(all), read)
+		putBack := putBackBy(all)
+		// What has come to ~0 since has just been read or received for its own commit.
+		if slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool { return c.Change.GetRestore().GetFromRef() == "~0" }) {
+			maps.DeleteFunc(putBack, func(path string, file *plainFile) bool {
+				now := s.history[s.newest()].files[path]
+				return file.equals(now) && now.version > s.newer.readAt[string(command.Request.Nonce)]
+			})
+		}
+		wantRead(putBack, read)
 	}
 }
 
@@ -374,6 +408,7 @@ func (s *sim) observeNewer(t *modelTxn) {
 		s.reachIf(l.HoldingIndex == s.index(), "asked again when overtaken")
 	}
 	s.reachIf(s.machine.follows(t.lease), "repeat waits")
+	s.reachIf(s.machine.follows(t.lease) && inside.Commit.IdempotencyKey == "", "twin waits")
 	s.reachIf(s.machine.Progress().Paused, "job paused")
 }
 
@@ -432,6 +467,9 @@ func (s *sim) repeatSome() {
 	changes := s.drawChanges(s.history[s.newest()].files)
 	options := s.drawOptions(changes)
 	options.IdempotencyKey = fmt.Sprint("repeat", s.serial)
+	if s.watches() && s.oneIn(2) {
+		options.IdempotencyKey = ""
+	}
 	for i := 0; i < 3 && len(s.open) <= maxOpenInSim; i++ {
 		ref := s.beginNow(pb.Transaction_KIND_SPILL).ref
 		s.write(ref, changes...)

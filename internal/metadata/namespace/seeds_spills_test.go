@@ -51,6 +51,9 @@ func (s *sim) asOneCommit(t *modelTxn, version uint64) planner {
 // would have at some moment of its life. This knows nothing of claims and stale paths, so it tells whether they are enough.
 func (s *sim) judgeSpill(t *modelTxn, options *varvepb.CommitOptions, result *pb.Result) {
 	code := result.Error.GetCode()
+	if s.watches() && s.judgeRefs(t, code) {
+		return
+	}
 	if code == "" {
 		p := s.asOneCommit(t, s.newest())
 		if p.faults.certain() || !t.whole || !t.readable {

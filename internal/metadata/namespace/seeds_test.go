@@ -37,6 +37,7 @@ import (
 //	seeds_disks_test.go    shards, erase orders, upkeep, and what may remain at the end
 //	seeds_repair_test.go   repair and re-coding
 //	seeds_newer_test.go    more histories, with the fields that entries of format 2.10 lack
+//	seeds_sources_test.go  that a spill reads its refs at its own version
 //
 // The model leaves the machine free in when it does large work, and in nothing else. So the test looks
 // inside to learn that a job, a staged commit or an expiry has happened, and then judges whether it was allowed to.

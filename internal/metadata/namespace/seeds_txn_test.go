@@ -198,7 +198,7 @@ func (s *sim) judgeCommitTransaction(command *pb.Command) *pb.Result {
 		return result
 	}
 	overtaken := t.kind == pb.Transaction_KIND_SPILL && s.overtaken(t)
-	if s.pieceWork == pieceWork && !t.busy && !t.mayWait && !overtaken && !s.mayAwaitStores(t, commit) && !s.mayDoubtCopy(t) {
+	if s.pieceWork == pieceWork && !t.busy && !t.mayWait && !overtaken && !s.mayAwaitStores(t, commit) && !s.mayDoubtCopy(t) && !s.mayAwaitFold(t) {
 		breakf("a small transaction has to wait")
 	}
 	t.waiting, t.hopedMs = command, s.nowMs

@@ -21,11 +21,11 @@ const (
 	maxPrefixBytes = 200
 )
 
-// noteSource follows the staging of a change.
+// noteSource follows the staging of a change, even if that has failed.
 func (s step) noteSource(t *pb.Transaction, change *varvepb.Change) {
 	ref := sourceRef(change)
 	parsed, _ := names.ParseRef(ref)
-	if !t.WatchesSources || ref == "" || parsed.Numbered {
+	if !t.WatchesSources || t.Failure != nil || ref == "" || parsed.Numbered {
 		return
 	}
 	if t.Sources == nil {
@@ -34,7 +34,7 @@ func (s step) noteSource(t *pb.Transaction, change *varvepb.Change) {
 	all, moves := t.Sources, names.IsMoving(ref)
 	i := slices.IndexFunc(all.Listed, func(source *pb.Source) bool { return source.Ref == ref })
 	if i < 0 && len(all.Listed) < maxSources {
-		version, _ := resolve(s.rows, s.header, ref) // Its plan has just done the same.
+		version, _ := resolve(s.rows, s.header, ref) // Its plan has just done the same, and has any error.
 		i, all.Listed = len(all.Listed), append(all.Listed, &pb.Source{Ref: ref, Version: version})
 	}
 	switch {
@@ -116,8 +116,42 @@ func (s step) gainOnSources(lease *pb.Lease) (caughtUp bool) {
 		s.fail(lease, errs.New(errs.Unavailable,
 			"a ref that the commit reads moves on faster than it can be followed; nothing was applied. Name its version"))
 	}
-	all.Behind = behind
+	// While it waits for the stores nobody asks for its pieces, so the next shows nothing by being further behind.
+	if !awaitsVouch(s.header.StagedCommit) {
+		all.Behind = behind
+	}
 	return behind == 0
+}
+
+// unlessMixed returns a spill's failure, unless that may come of having read at several heads. Two changes may seem to write
+// one path twice, although the file has moved from one's source to the other's.
+func (s step) unlessMixed(t *pb.Transaction, err error) error {
+	if t.Sources == nil || t.Base == s.header.Head || !errs.Is(err, errs.Invalid) {
+		return err
+	}
+	atBase, b := &pb.Header{Head: t.Base, Oldest: s.header.Oldest, LastSetback: s.header.LastSetback}, s.budget()
+	mayDiffer := func(source *pb.Source) bool {
+		if !names.IsMoving(source.Ref) {
+			return false
+		}
+		then, errThen := resolve(s.rows, atBase, source.Ref)
+		now, errNow := resolve(s.rows, s.header, source.Ref)
+		since := &pb.Source{Version: then, Prefixes: source.Prefixes}
+		return errThen != nil || errNow != nil || !s.advanceSource(since, now, b) || since.Version != now
+	}
+	if t.Sources.MoreMove || slices.ContainsFunc(t.Sources.Listed, mayDiffer) {
+		return errs.New(errs.Unavailable, "a ref that the commit reads has moved on, and its changes no longer fit together; nothing was applied. Name its version")
+	}
+	return err
+}
+
+// doubtSource reports whether an intent whose condition another commit has just broken may be a copy from a ref. That commit moves
+// the ref, perhaps to where there is nothing to copy. So the check begins again, once the sources have been looked at.
+func doubtSource(l *pb.StagedCommit, t *pb.Transaction, intent *pb.Intent) bool {
+	moves := func(source *pb.Source) bool { return names.IsMoving(source.Ref) }
+	doubt := !intent.Uploaded && len(intent.ChangeId) == 0 && (t.Sources.GetMoreMove() || slices.ContainsFunc(t.Sources.GetListed(), moves))
+	l.Recheck = l.Recheck || doubt
+	return doubt
 }
 
 // advanceSource goes on towards a version, and reports whether those that it has passed are known to leave the source's paths alone.

@@ -83,7 +83,6 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		err = s.intend(lease, p)
 		for _, change := range commit.Changes {
 			s.claim(lease, change)
-			s.noteSource(t, change.Change)
 		}
 		s.complete(completed, 0)
 		s.recordCall(call, 0)
@@ -92,6 +91,9 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		addRemovals(t, commit.Changes)
 	} else {
 		t.Fingerprint = addChanges(t.Fingerprint, commit.Changes)
+		for _, change := range commit.Changes {
+			s.noteSource(t, change.Change)
+		}
 	}
 	s.fail(lease, err)
 	return succeeded(0)
@@ -338,7 +340,7 @@ func (s step) fail(lease *pb.Lease, err error) {
 	case t.Kind == pb.Transaction_KIND_LONG:
 		s.discard(lease, errs.From(err, errs.Invalid))
 	default:
-		t.Failure, t.Jobs, s.header.Working = errs.From(err, errs.Invalid), nil, without(s.header.Working, lease.Id)
+		t.Failure, t.Jobs, s.header.Working = errs.From(s.unlessMixed(t, err), errs.Invalid), nil, without(s.header.Working, lease.Id)
 	}
 }
 

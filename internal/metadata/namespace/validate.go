@@ -177,7 +177,7 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 	switch long := lease.Transaction.Kind == pb.Transaction_KIND_LONG; {
 	case long && passed && (intent != nil || read):
 		intent = s.contest(l, lease, path, intent)
-	case passed && intent != nil && intent.IfVersion != nil && !s.doubtCopy(l, lease, path, intent):
+	case passed && intent != nil && intent.IfVersion != nil && !s.doubtCopy(l, lease, path, intent) && !doubtSource(l, lease.Transaction, intent):
 		// The commit that came first may be this one's twin, with the same idempotency key.
 		if s.prejudgeTransaction(lease, lease.Transaction.Commit) == nil {
 			s.discard(lease, errConflict(s.header, "a condition failed", []*varvepb.PathVersion{{Path: path, Version: s.header.Head * uint64(countOf(after))}}))

@@ -1,0 +1,127 @@
+package namespace
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+func (s *sim) watches() bool { return s.newer != nil && s.newer.watches }
+
+// backOf is for a ref such as ~1, which is the only kind here that follows the head.
+func backOf(c *pb.Change) (back uint64, moves bool) {
+	ref, _ := names.ParseRef(sourceRef(c.Change))
+	return ref.Back, strings.HasPrefix(sourceRef(c.Change), "~")
+}
+
+// atOneHead is asOneCommit with every ref counted back from the same version.
+func (s *sim) atOneHead(t *modelTxn, head uint64) planner {
+	p := planner{model: s.model, tree: s.history[head].files, edits: edits{}, faults: faults{}}
+	for _, w := range t.writes {
+		p.protection, p.sources = w.commit.Protection, maps.Clone(w.sources)
+		for _, c := range w.commit.Changes {
+			if back, moves := backOf(c); moves && back > head {
+				p.faults.add(errs.NotFound)
+				continue
+			} else if moves {
+				p.sources[sourceRef(c.Change)] = s.history[head-back].files
+			}
+			p.add(c)
+		}
+	}
+	return p
+}
+
+// hasLostARef reports whether a small commit would now fail to resolve a ref of the spill's that is no number.
+func (s *sim) hasLostARef(t *modelTxn) bool {
+	return slices.ContainsFunc(t.changes, func(c *pb.Change) bool {
+		ref, _ := names.ParseRef(sourceRef(c.Change))
+		_, found := s.versionOf(sourceRef(c.Change))
+		return !found && !ref.Numbered
+	})
+}
+
+// mayHaveSlid reports whether a ref has passed a version that changes what the spill reads there, or that nobody can look at in time.
+func (s *sim) mayHaveSlid(t *modelTxn) bool {
+	return t.base < s.newest() && slices.ContainsFunc(t.changes, func(c *pb.Change) bool {
+		back, moves := backOf(c)
+		if !moves {
+			return false
+		}
+		if t.base < s.oldest+back || s.pieceWork < pieceWork {
+			return true
+		}
+		return slices.ContainsFunc(s.history[t.base-back+1:s.newest()-back+1], func(v modelVersion) bool {
+			return slices.ContainsFunc(v.changed, func(path string) bool { return covers(sourcePath(c.Change), path) })
+		})
+	})
+}
+
+// mayAwaitFold reports whether a small spill may wait until it can see what a large commit has changed.
+func (s *sim) mayAwaitFold(t *modelTxn) bool {
+	moves := func(c *pb.Change) bool { _, moves := backOf(c); return moves }
+	return s.watches() && t.isSpill() && s.machine.header.StagedCommit.GetVersion() > 0 && slices.ContainsFunc(t.changes, moves)
+}
+
+// judgeRefs comes before judgeSpill, which takes each ref as it was when it was sent. It reports whether it has accounted for a failure.
+func (s *sim) judgeRefs(t *modelTxn, code string) (judged bool) {
+	switch code {
+	case "":
+		p, sent := s.atOneHead(t, s.newest()), s.asOneCommit(t, s.newest())
+		if p.faults.certain() || s.hasLostARef(t) || !maps.EqualFunc(p.edits, sent.edits, func(a, b plainEdit) bool { return a.file.equals(b.file) }) {
+			breakf("%s made a version, and its refs no longer name what it has read", t.ref)
+		}
+		s.reachIf(t.base < s.newest() && slices.ContainsFunc(t.changes, slidesInSim), "ref followed")
+	case errs.Unavailable:
+		s.reachIf(s.mayHaveSlid(t), "ref moved")
+		return s.mayHaveSlid(t)
+	case errs.NotFound:
+		return s.hasLostARef(t)
+	case errs.Invalid, errs.Conflict:
+		for head := t.base; head <= s.newest(); head++ {
+			if s.atOneHead(t, head).faults.has(code) {
+				return true
+			}
+		}
+		breakf("%s got %s, which one commit would not have at any head from %d on", t.ref, code, t.base)
+	}
+	return false
+}
+
+// slideSpill copies two folders to one, in two pieces, while files move between the three.
+func (s *sim) slideSpill() {
+	if len(s.open) > maxOpenInSim {
+		return
+	}
+	folders := []string{"a/", "b/", "c/"}
+	disturb := func() {
+		switch from, to := oneOf(s, folders...), oneOf(s, folders...); s.IntN(4) {
+		case 0:
+			s.touch(from + oneOf(s, "x", "y"))
+		case 1:
+			s.write("", cp(from+"x", to+"x", from != to))
+		case 2:
+			s.write("", s.putting("other"))
+		}
+	}
+	t := s.beginNow(pb.Transaction_KIND_SPILL)
+	for _, from := range folders[:2] {
+		name := oneOf(s, "", "x")
+		change := copyAt(oneOf(s, "", "~0", fmt.Sprint("~", s.IntN(3))), from+name, "c/"+name)
+		if change.Change.GetCopy().MissingOk = s.oneIn(2); !change.Change.GetCopy().MissingOk {
+			change.Change.IfVersion = oneOf(s, nil, new(uint64(0)))
+		}
+		s.write(t.ref, change)
+		disturb()
+	}
+	s.commitTransaction(t.ref)
+	for i := 0; i < 8 && t.waiting != nil; i++ {
+		s.advanceOnce()
+		disturb()
+	}
+}
