@@ -102,10 +102,12 @@ faults: build
 
 # Twelve processes against docs/promise-list.md, from outside. The kinds of fault are dealt out to PARTS runs side by side, with the
 # seeds from FIRST on, and each is met once. A run needs root, four cores and 6 GiB of memory. FLAGS go to check.py.
+# The underscore keeps Go from taking the overlay of the shiftable build for a package.
 PARTS ?= 1
 promise-check: build
 	scripts/need-promise-check.sh
-	seq $(PARTS) | xargs -P $(PARTS) -I % sh -c '.tools/python/bin/python lab/promise-check/check.py --varve bin/varve \
+	mkdir -p bin/_shiftable && CGO_ENABLED=0 go run ./lab/processes/shiftable bin/_shiftable
+	seq $(PARTS) | xargs -P $(PARTS) -I % sh -c '.tools/python/bin/python lab/promise-check/check.py --varve bin/varve --shiftable bin/_shiftable/varve \
 		--seed $$(($(FIRST) + % - 1)) --part %/$(PARTS) $(FLAGS)'
 
 # Whole clusters on simulated time, network and disks, one for each seed and JOBS at once. A failure prints the command that
