@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -123,5 +124,29 @@ func (s *sim) slideSpill() {
 	for i := 0; i < 8 && t.waiting != nil; i++ {
 		s.advanceOnce()
 		disturb()
+	}
+}
+
+// askAboutRange wants every pack that a source has in the retained versions of a range, whatever has expired or is being folded.
+func (s *sim) askAboutRange() {
+	s.endBatch()
+	last := s.Uint64N(s.newest() + 1)
+	first, source := s.Uint64N(last+1), oneOf(s, s.drawFolder(), s.drawPath(s.history[last].files))
+	asked := &pb.ListReferences{Changes: []*pb.Change{copyAt(names.VersionRef(first), source, "")}}
+	asked.Changes[0].ThroughVersion = last
+	var got []*blockpb.Pack
+	for more := true; more; {
+		page := Answer(&s.batch.Reader, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}, s.nowMs).References
+		got, more, asked.From, asked.FromBlock = append(got, page.Packs...), page.More, page.From, page.FromBlock
+	}
+	for version := first; version <= last; version++ {
+		for path, file := range s.history[version].files {
+			for i := 0; i < len(file.blocks) && s.retained(version) && covers(source, path); i++ {
+				want := s.packHolding(file.blocks[i])
+				if !slices.ContainsFunc(got, func(pack *blockpb.Pack) bool { return samePack(pack.Id, want.Id) }) {
+					breakf("%q of version %d is not among the references of %q in versions %d to %d", path, version, source, first, last)
+				}
+			}
+		}
 	}
 }
