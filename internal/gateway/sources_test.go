@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -57,7 +58,7 @@ func TestSourcesThatAreFarBackAreReadWhereverTheySlide(t *testing.T) {
 				must(t, err)
 				must(t, r.merge("branch", ""))
 				r.wantFile("copy699", second)
-			} else if paths := errs.From(err, "").GetPaths(); len(paths) != 1 || paths[0].Path != "d/z" {
+			} else if !errs.Is(err, errs.Unavailable) || !strings.Contains(err.Error(), `a damaged file: "d/z"`) {
 				t.Fatalf("got %v for a copy of a rotten file", err)
 			}
 		})
