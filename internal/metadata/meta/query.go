@@ -197,7 +197,13 @@ func (s *Server) loggedMs(group uint64) uint64 {
 
 func (s *Server) answerFrom(rows *tables.Reader, query *pb.Query, loggedMs uint64) (*pb.Answer, error) {
 	group := rows.Group()
-	answer := namespace.Answer(rows, query, loggedMs)
+	var oldTimes *namespace.OldTimes
+	if query.GetCheckDate() != nil {
+		if r := s.replica(group); r != nil {
+			oldTimes = &r.oldTimes
+		}
+	}
+	answer := namespace.AnswerWith(rows, query, loggedMs, oldTimes)
 	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs) || namespace.DueForRenewal(rows, query.GetDiff().GetFromRef(), loggedMs)
 	status, _ := s.host.Status(group)
 	answer.Disputed = status.InDoubt

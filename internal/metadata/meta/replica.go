@@ -33,6 +33,7 @@ type replica struct {
 	removing bool
 	pieces   pieceSize
 	results  recentResults
+	oldTimes namespace.OldTimes
 
 	mu       sync.Mutex
 	progress namespace.Progress

@@ -121,6 +121,8 @@ func (s *Server) answerAt(ctx context.Context, motion *metapb.Motion, mark *cons
 		rows.SetDue(time.Now().Add(allowed))
 		rows.SetDueWork(int(motion.DueWork))
 		if answer, err = s.answerFrom(rows, query, motion.LoggedMs); err == nil {
+			// Each replica reads the times of old versions at its own pace, so one that is not done yet disagrees with nobody.
+			later = later || query.GetCheckDate() != nil && answer.Error.GetInProgress()
 			opinion = &metapb.Opinion{Sum: sumOfAnswer(answer), Later: later, DueWork: uint64(rows.OverdueAt())}
 		}
 	}); refusal != nil {
