@@ -22,7 +22,7 @@ The libraries send it again for as long as their patience lasts. It is not `conf
 
 **Found afterwards.** Each has a test in `sources_mixed_test.go` that failed first.
 
-- Two changes that read at different heads got `invalid` ("writes twice") if the file had moved from one's source to the other's, though no version had it twice. Such a failure now stands only if what the refs name has not changed since the spill began. Else it is `unavailable`.
+- Two changes that read at different heads got `invalid` ("writes twice") if the file had moved from one's source to the other's, though no version had it twice. Such a failure now stands only if what the refs name has not changed since the spill began. Else, or if that cannot be seen at once, it is `unavailable`.
 - A conditional copy from `~0` got `conflict` from a commit that made its target and took its source away. Now its sources are looked at first.
 - Versions that came while the stores were asked counted as outrunning it, although nobody asks for its pieces then.
 

@@ -14,10 +14,12 @@ import (
 
 func (s *sim) watches() bool { return s.newer != nil && s.newer.watches }
 
-// backOf is for a ref such as ~1, which is the only kind here that follows the head.
+// followsHead is true of a ref such as ~1. No dates are drawn.
+func followsHead(c *pb.Change) bool { return strings.HasPrefix(sourceRef(c.Change), "~") }
+
 func backOf(c *pb.Change) (back uint64, moves bool) {
 	ref, _ := names.ParseRef(sourceRef(c.Change))
-	return ref.Back, strings.HasPrefix(sourceRef(c.Change), "~")
+	return ref.Back, followsHead(c)
 }
 
 // atOneHead is asOneCommit with every ref counted back from the same version.
@@ -65,8 +67,7 @@ func (s *sim) mayHaveSlid(t *modelTxn) bool {
 
 // mayAwaitFold reports whether a small spill may wait until it can see what a large commit has changed.
 func (s *sim) mayAwaitFold(t *modelTxn) bool {
-	moves := func(c *pb.Change) bool { _, moves := backOf(c); return moves }
-	return s.watches() && t.isSpill() && s.machine.header.StagedCommit.GetVersion() > 0 && slices.ContainsFunc(t.changes, moves)
+	return s.watches() && t.isSpill() && s.machine.header.StagedCommit.GetVersion() > 0 && slices.ContainsFunc(t.changes, followsHead)
 }
 
 // judgeRefs comes before judgeSpill, which takes each ref as it was when it was sent. It reports whether it has accounted for a failure.
@@ -80,16 +81,24 @@ func (s *sim) judgeRefs(t *modelTxn, code string) (judged bool) {
 		s.reachIf(t.base < s.newest() && slices.ContainsFunc(t.changes, slidesInSim), "ref followed")
 	case errs.Unavailable:
 		s.reachIf(s.mayHaveSlid(t), "ref moved")
-		return s.mayHaveSlid(t)
+		// One that writes twice cannot wait for a fold, to learn whether its ref's move is the cause.
+		return s.mayHaveSlid(t) || t.base < s.newest() && slices.ContainsFunc(t.changes, followsHead) && s.failsAtSomeHead(t, errs.Invalid)
 	case errs.NotFound:
 		return s.hasLostARef(t)
 	case errs.Invalid, errs.Conflict:
-		for head := t.base; head <= s.newest(); head++ {
-			if s.atOneHead(t, head).faults.has(code) {
-				return true
-			}
+		if !s.failsAtSomeHead(t, code) {
+			breakf("%s got %s, which one commit would not have at any head from %d on", t.ref, code, t.base)
 		}
-		breakf("%s got %s, which one commit would not have at any head from %d on", t.ref, code, t.base)
+		return true
+	}
+	return false
+}
+
+func (s *sim) failsAtSomeHead(t *modelTxn, code string) bool {
+	for head := t.base; head <= s.newest(); head++ {
+		if s.atOneHead(t, head).faults.has(code) {
+			return true
+		}
 	}
 	return false
 }
