@@ -189,6 +189,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. An append through `filecache::` cannot make a file](bug-new-filecache-first-append.md)
 - [New bug. An append on a branch brings back bytes that were undone](bug-new-fsspec-append-on-a-branch.md)
 - [New bug. An fsspec call of several requests undoes a write, or mixes versions](bug-new-fsspec-calls-of-several-requests.md)
+- [Bug. A copy of a file onto itself through fsspec undid another's write](bug-new-fsspec-copy-onto-itself.md)
 - [New bug. fsspec publishes a file that was only partly written](bug-new-fsspec-half-files.md)
 - [New bug. `fs.walk` takes a refusal for an empty folder](bug-new-fsspec-refused-walk.md)
 - [New bug. A second `start_transaction` drops the writes of the open one](bug-new-fsspec-second-start.md)

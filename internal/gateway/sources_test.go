@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -58,7 +57,7 @@ func TestSourcesThatAreFarBackAreReadWhereverTheySlide(t *testing.T) {
 				must(t, err)
 				must(t, r.merge("branch", ""))
 				r.wantFile("copy699", second)
-			} else if !errs.Is(err, errs.Unavailable) || !strings.Contains(err.Error(), `a damaged file: "d/z"`) {
+			} else if paths := errs.From(err, "").GetPaths(); len(paths) != 1 || paths[0].Path != "d/z" {
 				t.Fatalf("got %v for a copy of a rotten file", err)
 			}
 		})
