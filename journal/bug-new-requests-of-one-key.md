@@ -8,4 +8,15 @@
 
 **Test.** `TestOneKeysRequestsUnderWayLeaveRoomForAnothers`.
 
-**Cost.** A key that is alone gets seven eighths of the bound: 43,008 requests at a node with enough descriptors. A refused request keeps its place for up to 2 s while its body is awaited, so a flood of new connections can still fill the rest.
+**Cost.** A key that is alone gets seven eighths of the bound: 43,008 requests at a node with enough descriptors.
+
+## Attacked
+
+**How it showed.** One key could still take them all, since each of its refused requests kept a place for 2 s while its body was awaited. So could four keys together, at a node with 400 descriptors.
+
+**Fix.** A request takes a place only once its key is known and it is admitted. Until then, and if it is refused, its connection may be closed like an idle one.
+The last sixteenth of the connections is kept for keys that have nothing under way. With enough descriptors that is 4,096 places, and a cluster has room for about 4,000 keys.
+
+**Tests.** `TestRefusedRequestsTakeNoRoomFromAnotherKey`, `TestSeveralKeysRequestsUnderWayLeaveRoomForAnothers`.
+
+**Cost.** A key that is alone gets 39,424 requests. So do the callers of a cluster without keys, who had 49,152.

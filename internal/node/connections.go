@@ -18,6 +18,8 @@ const (
 	maxConnections = 64 << 10
 	// A key may have this many requests under way for each that there is still room for, so it leaves an eighth of what the others have left.
 	requestsForEachFree = 7
+	// This part of the connections is kept for keys that have nothing under way. Of maxConnections, that is one for each key that a cluster has room for.
+	firstRequestsShare = 16
 )
 
 // connections is a listener that leaves half of the process's file descriptors to its disks and its own calls. The connection that has
@@ -37,7 +39,7 @@ type connections struct {
 type connection struct {
 	net.Conn
 	of *connections
-	// idleSince counts from the listener's start. It is inUse during a request, and for good once a node has called.
+	// idleSince counts from the listener's start. It is inUse during a request that counts, and for good once a node has called.
 	idleSince atomic.Int64
 
 	mu sync.Mutex
@@ -92,13 +94,14 @@ func (c *connection) rest() { c.idleSince.Store(int64(time.Since(c.of.began))) }
 func (l *connections) free() int64 { return l.limit.Load()*3/4 - l.busy.Load() }
 
 func (c *connection) beginRequest() {
-	c.of.busy.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.serving = true
+	c.rest()
 }
 
-// countFor counts the request under way in its key's share, once.
+// countFor counts the request under way in its key's share, once. One that is refused, or has shown no key, takes
+// no room however long its body is awaited, and its connection may be closed like an idle one.
 func (c *connection) countFor(accessKey string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -109,19 +112,26 @@ func (c *connection) countFor(accessKey string) error {
 	if !known {
 		share, _ = c.of.busyByKey.LoadOrStore(accessKey, new(atomic.Int64))
 	}
-	c.share = share.(*atomic.Int64)
-	if own := c.share.Add(1); own > 1 && own > requestsForEachFree*c.of.free() {
+	own, free := share.(*atomic.Int64), c.of.free()
+	switch had := own.Load(); {
+	case free <= 0:
+		return errs.New(errs.Overloaded, "this node has too many requests under way; nothing was applied")
+	case had > 0 && had >= requestsForEachFree*(free-c.of.limit.Load()/firstRequestsShare):
 		return errs.New(errs.Overloaded, "this key has too many requests under way at this node; nothing was applied")
 	}
+	c.share = own
+	c.share.Add(1)
+	c.of.busy.Add(1)
+	c.idleSince.Store(inUse)
 	return nil
 }
 
 func (c *connection) endRequest() {
-	c.of.busy.Add(-1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.share != nil {
 		c.share.Add(-1)
+		c.of.busy.Add(-1)
 	}
 	c.serving, c.share = false, nil
 	c.rest()
@@ -156,21 +166,16 @@ func withConnection(ctx context.Context, c net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, c)
 }
 
-// useConnection keeps a request's connection from being closed as idle. Whoever reaches /peer/ here has been found to be a node.
+// useConnection lets a client's request be counted, and keeps a node's connection from being closed as idle. Whoever reaches /peer/ here has been found to be a node.
 func useConnection(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c, counted := r.Context().Value(connectionKey{}).(*connection)
-		if counted {
+		switch c, counted := r.Context().Value(connectionKey{}).(*connection); {
+		case !counted:
+		case strings.HasPrefix(r.URL.Path, "/peer/") && !forS3(r):
 			c.idleSince.Store(inUse)
-		}
-		if counted && (!strings.HasPrefix(r.URL.Path, "/peer/") || forS3(r)) {
+		default:
 			c.beginRequest()
 			defer c.endRequest()
-			if c.of.free() < 0 {
-				w.Header().Set("Connection", "close")
-				refuse(w, r, errs.New(errs.Overloaded, "this node has too many requests under way; nothing was applied"))
-				return
-			}
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -97,7 +97,7 @@ func (g *Guard) Basic(r *http.Request) (Caller, error) {
 // Caller returns the holder of an access key whose secret has been proved, or an anonymous caller for "".
 func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 	if g.Open() {
-		return Caller{guard: g}, nil
+		return counted(ctx, Caller{guard: g})
 	}
 	g.news.keepUp(ctx)
 	key := keyIn(g.maps.Map(), accessKey)
@@ -116,12 +116,16 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 	if key.AccessKey != cluster.Anonymous {
 		trust.ConnOf(ctx).Vouch()
 	}
-	if count, counted := ctx.Value(countKey{}).(func(string) error); counted {
-		if err := count(key.AccessKey); err != nil {
+	return counted(ctx, Caller{guard: g, accessKey: key.AccessKey, name: key.Name})
+}
+
+func counted(ctx context.Context, caller Caller) (Caller, error) {
+	if count, given := ctx.Value(countKey{}).(func(string) error); given {
+		if err := count(caller.accessKey); err != nil {
 			return Caller{}, err
 		}
 	}
-	return Caller{guard: g, accessKey: key.AccessKey, name: key.Name}, nil
+	return caller, nil
 }
 
 type countKey struct{}
