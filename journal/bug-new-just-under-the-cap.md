@@ -14,3 +14,11 @@ So it gets in within 6 s if the gateways are busy, and within a lease's life, a 
 
 **Cost.** New fields: `shares_staging` in entries, `little_spare_until_ms` in the header, `give_back` in results. An entry without the first applies as before (`TestOlderEntriesGetTheStagingRoomThatTheyDid`).
 In those ten minutes a small publish waits more often for a round of the log. While such an upload holds its room, small writes to transactions may find none.
+
+## Attacked
+
+**The sibling's fix made a new bug.** Small writes to transactions go under the shared lease while the gateway believes that there is room, and they too now reached what is kept for small publishes.
+Under a cap of 16 MiB, 64 at once took its last byte, and a publish of 2 KiB was refused until the transaction ended (P82).
+Such a write now says what it is when it asks for more room, and the log gives it only its half. `TestManySmallWritesToATransactionLeaveSmallPublishesTheirRoom`. No cost.
+
+**A cost, measured.** While idle gateways hold the spare that a large upload waits for, a busy one gets none. Its 100 writers made 4,000 small publishes a second in place of 11,000, and none was refused. That lasts up to a lease's life.

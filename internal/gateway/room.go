@@ -65,7 +65,7 @@ func (u *upload) dropIntake() {
 // takeBudget sets aside staging room for the whole upload, if its size is known.
 func (u *upload) takeBudget() error {
 	if u.mayShareLease() {
-		err := u.lease.Take(u.ctx, uint64(u.leftBytes))
+		err := u.takeFromLease(u.leftBytes)
 		// Only a lease of its own draws on what a transaction has reserved, or is told that it is the youngest.
 		if u.sized = err == nil; u.to.Transaction == "" || !errs.Is(err, errs.Overloaded) {
 			return u.g.countStaging(err)
@@ -108,8 +108,13 @@ func (u *upload) nearKeysShare() bool {
 	return u.flow.Key != "" && u.to.Transaction != "" && u.lease.FreeBytes() < limit/namespace.KeptShare+limit/namespace.KeyShare+uint64(u.leftBytes)
 }
 
-func (u *upload) take(bytes int64) error {
-	return u.g.countStaging(u.lease.Take(u.ctx, uint64(bytes)))
+func (u *upload) take(bytes int64) error { return u.g.countStaging(u.takeFromLease(bytes)) }
+
+func (u *upload) takeFromLease(bytes int64) error {
+	if u.to.Transaction != "" && !u.own {
+		return u.lease.TakeForTransaction(u.ctx, uint64(bytes))
+	}
+	return u.lease.Take(u.ctx, uint64(bytes))
 }
 
 // dropBudget gives back what was set aside for bytes that have not been written. Any that still come take their own.

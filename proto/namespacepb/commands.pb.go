@@ -1971,9 +1971,10 @@ type Reserve struct {
 	Transaction string `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The budget is to fall to `need_bytes`.
 	Shrink bool `protobuf:"varint,8,opt,name=shrink,proto3" json:"shrink,omitempty"`
-	// When it opens an upload's own: the name of the key in whose share it counts, and whether it is a small write to a transaction.
-	Holder        string `protobuf:"bytes,390,opt,name=holder,proto3" json:"holder,omitempty"`
-	Small         bool   `protobuf:"varint,391,opt,name=small,proto3" json:"small,omitempty"`
+	// When it opens an upload's own: the name of the key in whose share it counts.
+	Holder string `protobuf:"bytes,390,opt,name=holder,proto3" json:"holder,omitempty"`
+	// What it needs more is for a small write to a transaction.
+	Small         bool `protobuf:"varint,391,opt,name=small,proto3" json:"small,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -216,14 +216,23 @@ func (k *Keeper) propose(ctx context.Context, ns *clusterpb.Namespace, reserve *
 
 // Take sets aside budget for bytes that are about to be written. It waits for the log only if the
 // lease is short. Bytes count once they are granted, so a refusal does not touch those who share the lease.
-func (l *Lease) Take(ctx context.Context, bytes uint64) error {
+func (l *Lease) Take(ctx context.Context, bytes uint64) error { return l.take(ctx, bytes, false) }
+
+// TakeForTransaction is Take for bytes that will stay staged. They must leave small publishes their room, which FreeBytes may be too old to show.
+func (l *Lease) TakeForTransaction(ctx context.Context, bytes uint64) error {
+	return l.take(ctx, bytes, true)
+}
+
+func (l *Lease) take(ctx context.Context, bytes uint64, forTransaction bool) error {
 	k := l.keeper
 	for {
 		need, granted := k.tryTake(l, bytes)
 		if granted {
 			return nil
 		}
-		if err := k.renew(ctx, l, l.renewal(need)); err != nil {
+		renewal := l.renewal(need)
+		renewal.Small = forTransaction
+		if err := k.renew(ctx, l, renewal); err != nil {
 			// It has ended, or else its ending will free what its failed publishes still count for.
 			l.Retire()
 			return err
