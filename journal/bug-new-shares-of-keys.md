@@ -27,3 +27,8 @@ Once seven eighths of the cap are taken, a small write to a transaction takes tw
 
 **Open (one-job-takes-all).** A single job can still take it all. It cannot be known that a second key will come. To make room for it then would take back a reservation (P82), end a live transaction (P7), or pass the cap (P53).
 To keep room in advance is only a lower cap, which the owner can set, and at which a job that fits today fails. `TestALoneJobMayHaveAllTheRoom` shows it.
+
+## Several keys
+
+**Open (several-keys-take-all).** Each key leaves only a part of what it finds. So five keys together can take all of a namespace's holds or transactions, and a few all of its staging room for large uploads (P81). `TestSeveralKeysLeaveAHoldToAnother` shows it for holds.
+To keep one hold for each key that a cluster may have would take half of them from a key that is alone, and staging room cannot be kept for 4,000 at all. A node's [requests](bug-new-requests-of-one-key.md) are many enough, and there it is done.
