@@ -135,9 +135,11 @@ func (c *Client) UpdateNamespace(ctx context.Context, name string, settings Sett
 		return Namespace{}, err
 	}
 	var ns varvepb.Namespace
+	var meant uint64
 	w := write{client: c, namespace: name, advice: "it is safe to set the same values again"}
 	w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
 		ns.Reset()
+		meant = id.NamespaceId
 		return c.call(ctx, gateway, "UpdateNamespace", &varvepb.UpdateNamespaceRequest{Name: name, Settings: encoded, RequestId: id}, &ns)
 	}
 	if _, err := w.run(ctx); err != nil {
@@ -147,7 +149,7 @@ func (c *Client) UpdateNamespace(ctx context.Context, name string, settings Sett
 		return decodeNamespace(&ns), nil
 	}
 	// Settle brought the news, without a description. The update stands even if none can be had now.
-	if described, err := c.GetNamespace(ctx, name); err == nil {
+	if described, err := c.GetNamespace(ctx, name); err == nil && described.ID == meant {
 		return described, nil
 	}
 	return Namespace{Name: name, Settings: settings}, nil

@@ -156,10 +156,9 @@ func (c *Client) change(ctx context.Context, method string, in request, out repl
 func (c *Client) runChange(ctx context.Context, in request, attempt func(gateway route) *failure) (f *failure, doubt bool) {
 	const maxRaces = 64
 	var seen *uint64
-	ofRights := true
 	switch in := in.(type) {
 	case *varvepb.DrainNodeRequest:
-		seen, ofRights = in.SeenEpoch, false
+		seen = in.SeenEpoch
 	case *varvepb.UpdateKeyRequest:
 		seen = in.SeenEpoch
 	case *varvepb.SetPublicRequest:
@@ -171,9 +170,9 @@ func (c *Client) runChange(ctx context.Context, in request, attempt func(gateway
 		if doubt = doubt || doubted; f == nil || seen == nil || !f.err.StaleRequest {
 			break
 		}
-		// An attempt that had an epoch may have given the right, which has ended since, perhaps with its namespace.
-		if ofRights && doubted && *seen != 0 {
-			return &failure{err: errs.New(Conflict, "the rights have been changed since it was first sent")}, true
+		// An attempt that had an epoch may have been applied, and been undone since, or have ended with its namespace or node.
+		if doubted && *seen != 0 {
+			return &failure{err: errs.New(Conflict, "another change has been made since it was first sent")}, true
 		}
 		*seen = f.err.Head
 	}

@@ -15,3 +15,15 @@ Settings, retention, snapshots and deletion are decided in the namespace's own l
 **Tests.** `internal/doors/access/successor_test.go` and `internal/cli/rights_successor_test.go`.
 
 **Cost.** A new field in the root's commands, `seen_epoch`; an entry without it applies as before. A change of rights whose reply is lost while another change is made to the same key ends in `unknown`. All public namespaces share one key.
+
+## Attacked
+
+The rights held. Four siblings were reproduced, and are fixed:
+
+- `DrainNode` was asked again with a new epoch after a lost reply, and so undid another operator's later order. It now ends in `unknown`, as a change of rights does.
+- `ns set --public` with other settings could open one namespace and change its successor. The reply to `SetPublic` now names the namespace, as that to a read does.
+- `UpdateNamespace` could answer with the description of a successor, both at the gateway and in the Go client after `Settle`. Each now compares the ID.
+
+**Tests.** `internal/cli/second_steps_test.go`, and `TestChangedSettingsAreNotReadBackFromASuccessor`.
+
+**Cost.** A drain whose attempt gets no answer, while that node is drained, written off or replaced by somebody else, ends in `unknown`.

@@ -109,11 +109,15 @@ func (g *Gateway) ListNamespaces(ctx context.Context, _ *varvepb.ListNamespacesR
 
 // UpdateNamespace changes the settings that the request gives.
 func (g *Gateway) UpdateNamespace(ctx context.Context, r *varvepb.UpdateNamespaceRequest) (*varvepb.Namespace, error) {
-	if _, err := g.decide(ctx, r.Name, &pb.Command{Request: r.RequestId, Op: &pb.Command_Configure{Configure: cmp.Or(r.Settings, &varvepb.Settings{})}}); err != nil {
+	ns, err := g.lookup(ctx, r.Name)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := g.decideIn(ctx, ns, &pb.Command{Request: r.RequestId, Op: &pb.Command_Configure{Configure: cmp.Or(r.Settings, &varvepb.Settings{})}}); err != nil {
 		return nil, err
 	}
 	updated, err := g.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
-	if err != nil {
+	if err != nil || updated.Id != ns.Id {
 		updated = &varvepb.Namespace{Name: r.Name, Notes: []string{"the settings were changed, but could not be read back"}}
 	}
 	return updated, nil

@@ -75,6 +75,13 @@ func CheckMeant(ctx context.Context, m *cluster.Map, grants ...*varvepb.Grant) e
 	return nil
 }
 
+// NoteFound has Found return the namespace that such an order was about.
+func NoteFound(ctx context.Context, ns *clusterpb.Namespace) {
+	if same := sameOf(ctx); same != nil {
+		same.found.Store(ns)
+	}
+}
+
 func errSucceeded(name string) error {
 	return errs.New(errs.NotFound, "the namespace %q has been deleted since this work began, and another has its name", name)
 }

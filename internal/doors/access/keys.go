@@ -120,6 +120,7 @@ func (g *Guard) SetPublic(ctx context.Context, r *varvepb.SetPublicRequest) (*va
 		if m.Namespace(r.Namespace) == nil {
 			return nil, cmp.Or(names.CheckNamespace(r.Namespace), error(errs.New(errs.NotFound, "there is no namespace %.80q", r.Namespace)))
 		}
+		gateway.NoteFound(ctx, m.Namespace(r.Namespace))
 		return cluster.Granted(m.Key(cluster.Anonymous), grant), gateway.CheckMeant(ctx, m, grant)
 	})
 	return &varvepb.SetPublicResponse{}, err

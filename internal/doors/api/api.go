@@ -126,7 +126,7 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 		if err != nil {
 			return err
 		}
-		if isRead(request) {
+		if namesFound(request) {
 			nameFound(r.Context(), w)
 		}
 		if tellsOfChange(response) {

@@ -28,17 +28,18 @@ func withSame(r *http.Request) (*http.Request, error) {
 	return r.WithContext(gateway.WithSame(r.Context(), same)), nil
 }
 
-// nameFound says which namespace a read has been answered from.
+// nameFound says which namespace a request has been answered from.
 func nameFound(ctx context.Context, w http.ResponseWriter) {
 	if ns := gateway.Found(ctx); ns != nil {
 		w.Header().Set(varvepb.HeaderNamespace, ns.Name+"="+strconv.FormatUint(ns.Id, 10))
 	}
 }
 
-func isRead(request any) bool {
+// namesFound is for reads, and for the opening of a namespace, which settings may follow.
+func namesFound(request any) bool {
 	switch request.(type) {
 	case *varvepb.GetNamespaceRequest, *varvepb.StatRequest, *varvepb.ListRequest, *varvepb.LogRequest, *varvepb.DiffRequest,
-		*varvepb.ListSnapshotsRequest, *varvepb.ListLostRequest:
+		*varvepb.ListSnapshotsRequest, *varvepb.ListLostRequest, *varvepb.SetPublicRequest:
 		return true
 	}
 	return false
