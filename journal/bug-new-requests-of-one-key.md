@@ -12,7 +12,7 @@
 
 ## Attacked
 
-**How it showed.** One key could still take them all, since each of its refused requests kept a place for 2 s while its body was awaited. So could four keys together, at a node with 400 descriptors.
+**How it showed.** One key could still take them all, since each of its refused requests kept a place for 2 s while its body was awaited. So could a few keys together.
 
 **Fix.** A request takes a place only once its key is known and it is admitted. Until then, and if it is refused, its connection may be closed like an idle one.
 The last sixteenth of the connections is kept for keys that have nothing under way. With enough descriptors that is 4,096 places, and a cluster has room for about 4,000 keys.

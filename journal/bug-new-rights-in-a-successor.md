@@ -26,4 +26,4 @@ The rights held. Four siblings were reproduced, and are fixed:
 
 **Tests.** `internal/cli/second_steps_test.go`, and `TestChangedSettingsAreNotReadBackFromASuccessor`.
 
-**Cost.** A drain whose attempt gets no answer, while that node is drained, written off or replaced by somebody else, ends in `unknown`.
+**Cost.** A drain whose attempt gets no answer, while the state of that node changes in another way, as by a crash, ends in `unknown`.

@@ -17,7 +17,7 @@ func TestSeveralKeysLeaveAHoldToAnother(t *testing.T) {
 	}
 	for key := range 5 {
 		for hold(fmt.Sprint("greedy", key)) == nil {
-			if len(b.machine.leases.open) > maxHolds {
+			if len(b.machine.leases.open) > maxOpenLeases {
 				t.Fatal("holds have no bound")
 			}
 		}
