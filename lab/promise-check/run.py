@@ -17,9 +17,9 @@ import wire
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob, Tuner
 from faults import HEAL_WITHIN
-from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Visitor
+from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Pedant, Visitor
 from load import Client, Job, Phoenix
-from losses import LossFault
+from machines import MachineFault
 from model import BUSY, FOLDERS, MIB, NEVER, SPACES, expected
 from s3 import S3Job
 from wire import NO_ANSWER, now
@@ -34,7 +34,7 @@ class Run:
     def __init__(self, args, folder):
         self.args, self.folder, self.done, self.serial = args, folder, threading.Event(), itertools.count(1)
         self.rng, self.seeds, self.everyone, self.scraped, self.cut_packets = random.Random(args.seed), random.Random(-args.seed), [], {}, 0
-        self.revoked, self.twin, self.config_file, self.founder = [], None, folder / "config.json", folder / "founder"
+        self.revoked, self.ids, self.twin, self.config_file, self.founder = [], {}, None, folder / "config.json", folder / "founder"
         self.rec = {part: [] for part in PARTS} | {"final": {}, "totals": collections.Counter(), "peaks": collections.Counter(), "max_log": MAX_LOG}
 
     def go(self):
@@ -68,6 +68,7 @@ class Run:
             client = Client(self, ns)
             if ns != "grown":
                 client.insist("CreateNamespace", id=self.rng.getrandbits(62) | 1 << 40, replicas=5 if ns == "stripe" else 3, settings=settings)
+            self.ids[ns] = client.insist("GetNamespace")["id"]
             if ns in BUSY:
                 self.write_keepsakes(client)
             calls, made = client.until_answered("CreateSnapshot", name="cited", request_id=client.request_id())
@@ -125,6 +126,7 @@ class Run:
         jobs += [(door(self, ns).turn, pause) for door, pause in [(CommandJob, 2), (PythonJob, .7)] for ns in BUSY[:2]]
         jobs += [(Crowd(self, "short").turn, 2), (Historian(self, "keep").count_back, 5), (Historian(self, "undone").revert, 2)]
         jobs += [(Exporter(self, "grown").turn, 20), (FsspecJob(self, "keep").turn, 1), (Gardener(self, "undone").turn, 5), (Visitor(self).turn, 4)]
+        jobs += [(Pedant(self, "undone").turn, 2)]
         return jobs + [(phoenix.live, .5), (phoenix.watch, .01), (phoenix.watch, .01), (self.scrape, 1), (self.tick, .01)]
 
     def loop(self, job, pause=None):
@@ -192,7 +194,7 @@ class Run:
         reader, size = Client(self, ns), 5 if ns == "stripe" else 3
         any(len((info := reader.insist("GetNamespace"))["replicas"]) == size and info["leader"] in info["replicas"] for _ in tries(30))
         followers = [self.nodes[name] for name in info["replicas"] if name != info["leader"]]
-        fault, self.cut_packets = LossFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
+        fault, self.cut_packets = MachineFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
         self.rec["faults"].append(entry := {"kind": kind, "ns": ns, "group": f"{fault.group}", "t0": now(), "clock": time.strftime("%T"), "t1": NEVER})
         try:
             detail = getattr(fault, kind)()
