@@ -36,6 +36,7 @@ type trio struct {
 	doors  [5]door
 	nets   [5]*transport.Net
 	hosts  [4]*consensus.Host
+	maps   [4]*cluster.Cache
 	// Each query that is run holds its worker for so long.
 	takes atomic.Int64
 	runs  atomic.Int64
@@ -43,10 +44,13 @@ type trio struct {
 	syncs atomic.Int64
 	// Each read of the tables' files takes so long.
 	reads atomic.Int64
+	// ailing is by node: what its disk does before each operation, if anything.
+	ailing [4]atomic.Pointer[func(errorfs.Op) error]
 	// proposals have reached a leader.
 	proposals atomic.Int64
 	// These are set before it starts, if at all. seed adds to a node's first rows.
 	compareEvery time.Duration
+	mayNotAnswer bool
 	seed         func(node uint32, batch *tables.Batch)
 }
 
@@ -98,7 +102,7 @@ func withPreparedTrio(t *testing.T, prepare, test func(g *trio)) {
 			defer g.serve(n, founders).Close()
 		}
 		g.client = NewClient(g.nets[4], cluster.NewCache())
-		for !g.isUp() {
+		for !g.mayNotAnswer && !g.isUp() {
 		}
 		g.runs.Store(0)
 		test(g)
@@ -120,6 +124,9 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
 			time.Sleep(time.Duration(g.reads.Load()))
 		}
+		if ail := g.ailing[n.Self().Node].Load(); ail != nil {
+			return (*ail)(op)
+		}
 		return nil
 	}))
 	s, err := Open(Config{
@@ -136,7 +143,7 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 	if err != nil {
 		g.t.Fatal(err)
 	}
-	g.hosts[n.Self().Node] = s.host
+	g.hosts[n.Self().Node], g.maps[n.Self().Node] = s.host, s.maps
 	s.handle(kindPropose, func(c call) {
 		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
 			g.proposals.Add(1)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // removalPatience leaves a removal to the gateway that began it, which takes milliseconds if it lives.
@@ -19,8 +20,26 @@ func (s *Server) finishRemoval(ctx context.Context, r *replica) {
 		if sleep(ctx, removalPatience); ctx.Err() != nil || s.replica(r.group) != r || s.maps.Map().NamespaceByID(r.group).GetTombstone() != nil {
 			return
 		}
+		if !root.sealIsSeconded(ctx, s.maps.Map().NamespaceByID(r.group)) {
+			continue
+		}
 		if _, err := root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: deletion}}); err != nil {
 			s.log.Debug("could not finish the removal of a namespace", "group", r.group, "error", err)
 		}
 	}
+}
+
+// sealIsSeconded reports whether two replicas that are in no dispute have a seal, or the only one. Else one row that had gone wrong would have
+// every block erased. A namespace that the map lacks is nil.
+func (c *Client) sealIsSeconded(ctx context.Context, ns *clusterpb.Namespace) bool {
+	if ns == nil {
+		return false
+	}
+	sealed := 0
+	for _, answer := range c.askAll(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}}) {
+		if answer.Withdrawn && !answer.Disputed {
+			sealed++
+		}
+	}
+	return sealed > 1 || sealed == 1 && len(ns.Replicas) == 1
 }

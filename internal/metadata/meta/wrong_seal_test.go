@@ -1,0 +1,48 @@
+package meta
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// The stores erase every block of a namespace that the root has been told is sealed.
+func TestOneReplicasRowsDeleteNoNamespace(t *testing.T) {
+	sealing := &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{}}}
+	for _, sealed := range []uint32{1, 3} {
+		withPreparedTrio(t, func(g *trio) {
+			g.seed = func(node uint32, batch *tables.Batch) {
+				if node > sealed {
+					return
+				}
+				machine, err := namespace.Open(&batch.Reader)
+				if err != nil || machine.Apply(batch, 1, encode(&pb.Entry{Format: namespace.EntryFormat, Command: encode(sealing)})).Error != nil {
+					g.t.Fatalf("it was not sealed: %v", err)
+				}
+				machine.Finish(batch)
+			}
+			g.mayNotAnswer = true
+		}, func(g *trio) {
+			var told atomic.Bool
+			g.nets[4].Handle(kindPropose, func(_ transport.Peer, _ []byte, reply transport.Reply) {
+				told.Store(true)
+				reply(&metapb.Reply{}, nil)
+			})
+			root := uint64(consensus.NewReplicaID(g.nets[4].Self(), 1))
+			for _, maps := range g.maps[1:] {
+				maps.Merge(&clusterpb.Delta{ClusterId: "c", Epoch: 1, Root: []uint64{root}, Namespaces: []*clusterpb.Namespace{g.ns}})
+			}
+			if time.Sleep(time.Minute); told.Load() != (sealed == 3) {
+				g.t.Errorf("%d of three replicas have a seal, and the root was told to delete the namespace: %v", sealed, told.Load())
+			}
+		})
+	}
+}
