@@ -37,12 +37,30 @@ Only a second replica knows better. That choice was made on paper.
 **The cost.** One more round to a follower for each entry and each read, and every voter does each read's work. Followers are told of a commit at once.
 With `publish.json` at 475 commits a second, twelve nodes on four shared cores, and two runs of 10 s each, a commit took 23.4 messages for 15.7, and 4,270 and 4,510 µs of CPU for 3,910 and 3,730.
 A small publish's median went from 3.3 and 3.2 ms to 3.5 and 4.0. The highest load that holds, and heavy reading, were not measured.
-A majority that has logged an entry is no longer enough: one follower must have applied it. So reads stop, as commits did, while the only other voter is catching up or has no room for entries.
+A majority that has logged an entry is no longer enough: one follower must have applied it. A node with a slow disk does the reads of every group that it follows, beside those that it leads.
 A page ends after 2.5 s where it had 5. Nothing on disk changes, but `Motion` is a new message, and a leader gets no second from an older build: the two cannot serve together.
+
+## The loss of one replica stopped the reads
+
+That fix broke P2 and P36. A follower that is full, or has minutes of entries to apply, makes a majority but can second nothing. When the other follower died, no read of a newer file or version was answered, and with the slow one every write was `unknown`.
+Had it died too, versions would have read.
+
+A leader now knows when no other voter has its commits and is within 5 s of applying them (`Status.Unaided`). It then waits 250 ms for an objection, and answers alone, unless it is in dispute.
+`TestFilesAreReadWhileOneFollowerIsFullAndTheOtherDead` and `TestAGroupGoesOnWhenOneFollowerHasMinutesToApplyAndTheOtherDies` failed without that. `TestALeaderThatIsInDisputeNeverAnswersUnaided` guards the other side.
+The cost is that wait, and that wrong rows are believed in this state, as they were before.
+
+## One replica's seal deleted a namespace
+
+Any replica whose header had a seal told the root to delete the namespace, and the stores then erase all its blocks. It now asks the others first, and two that are in no dispute must have the seal.
+`TestOneReplicasRowsDeleteNoNamespace` failed without that. The cost: a removal whose gateway died waits until two replicas run.
+
+A shard of a living namespace already needed the word of two replicas before it was erased. [A copy's word](bug-new-copies-outvote.md#a-crash-ended-the-dispute) no longer counts in a dispute.
 
 ## What is left
 
 - **A replica that is alone.** In an outage snapshots and versions are read on one replica's word, as P37 demands, and a group of one voter has no other. Nothing can close that.
-  `TestTheLastReplicaInAnOutageServesNoWrongRows` is expected to fail, as the known bug `wrong-rows`. If two replicas of five are left, their answers are not compared either.
+  `TestTheLastReplicaInAnOutageServesNoWrongRows` is expected to fail, as the known bug `wrong-rows`. If two replicas of five are left, their answers are not compared either. A leader that is unaided is alone too.
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other. To refuse a copy's word would stop a group that has just mended itself and lost its third voter.
-- **Not tried:** the root's results and its map; what upkeep, `status` and `ok-to-stop` read; and what a leader does unasked, such as dropping a namespace that its rows say is sealed. These go by one replica until the next comparison.
+- **Not tried: the root.** Its results and its map go by one replica until the next comparison. A wrong tombstone there has a namespace's replicas dropped and its shards erased. Any node passes the map on, so to ask a second voter before erasing would not save the rows:
+  each change would need a second before it left the root. `TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing` is expected to fail, as the known bug `wrong-root`.
+- **Not tried:** what repair, `status` and `ok-to-stop` read; and a replica's word that a snapshot or a namespace is removed, which is taken when the leader gives no answer. These go by one replica too.

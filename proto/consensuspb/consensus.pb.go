@@ -1002,7 +1002,9 @@ type Digest struct {
 	// The replica is at work on some digest, which a new checkpoint would call off.
 	Hashing bool `protobuf:"varint,3,opt,name=hashing,proto3" json:"hashing,omitempty"`
 	// As in Copied, or 0.
-	Origin        uint64 `protobuf:"fixed64,120,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint64 `protobuf:"fixed64,120,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The replica has differed from another, and no majority has since agreed with it.
+	Disputed      bool `protobuf:"varint,458,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1065,13 @@ func (x *Digest) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Digest) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 // SnapshotHeader opens the stream of a snapshot.
@@ -1486,12 +1495,13 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\x06R\areplica\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"f\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\x83\x01\n" +
 	"\x06Digest\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
 	"\ahashing\x18\x03 \x01(\bR\ahashing\x12\x16\n" +
-	"\x06origin\x18x \x01(\x06R\x06origin\"\xce\x01\n" +
+	"\x06origin\x18x \x01(\x06R\x06origin\x12\x1b\n" +
+	"\bdisputed\x18\xca\x03 \x01(\bR\bdisputed\"\xce\x01\n" +
 	"\x0eSnapshotHeader\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x12\n" +

@@ -311,7 +311,10 @@ type Motion struct {
 	Query    []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	LoggedMs uint64 `protobuf:"varint,5,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
 	// Unless it is 0, a page ends as if its time were up once it has done so much work.
-	DueWork       uint64 `protobuf:"varint,6,opt,name=due_work,json=dueWork,proto3" json:"due_work,omitempty"`
+	DueWork uint64 `protobuf:"varint,6,opt,name=due_work,json=dueWork,proto3" json:"due_work,omitempty"`
+	// Of the leader's rows, as `origin` and `disputed` are in an Answer.
+	Origin        uint64 `protobuf:"fixed64,456,opt,name=origin,proto3" json:"origin,omitempty"`
+	Disputed      bool   `protobuf:"varint,457,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +389,20 @@ func (x *Motion) GetDueWork() uint64 {
 		return x.DueWork
 	}
 	return 0
+}
+
+func (x *Motion) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Motion) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 // Opinion answers a Motion.
@@ -480,14 +497,16 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"Withdrawal\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\x9c\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\xd2\x01\n" +
 	"\x06Motion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x1b\n" +
 	"\tlogged_ms\x18\x05 \x01(\x04R\bloggedMs\x12\x19\n" +
-	"\bdue_work\x18\x06 \x01(\x04R\adueWork\"L\n" +
+	"\bdue_work\x18\x06 \x01(\x04R\adueWork\x12\x17\n" +
+	"\x06origin\x18\xc8\x03 \x01(\x06R\x06origin\x12\x1b\n" +
+	"\bdisputed\x18\xc9\x03 \x01(\bR\bdisputed\"L\n" +
 	"\aOpinion\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05later\x18\x02 \x01(\bR\x05later\x12\x19\n" +

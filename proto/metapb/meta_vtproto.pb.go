@@ -117,6 +117,8 @@ func (m *Motion) CloneVT() *Motion {
 	r.Index = m.Index
 	r.LoggedMs = m.LoggedMs
 	r.DueWork = m.DueWork
+	r.Origin = m.Origin
+	r.Disputed = m.Disputed
 	if rhs := m.Query; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -440,6 +442,26 @@ func (m *Motion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disputed {
+		i--
+		if m.Disputed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Origin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.DueWork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueWork))
 		i--
@@ -643,6 +665,12 @@ func (m *Motion) SizeVT() (n int) {
 	}
 	if m.DueWork != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DueWork))
+	}
+	if m.Origin != 0 {
+		n += 10
+	}
+	if m.Disputed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1310,6 +1338,36 @@ func (m *Motion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 456:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 457:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disputed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

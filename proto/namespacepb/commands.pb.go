@@ -4863,7 +4863,9 @@ type Answer struct {
 	// The group's voters, if nothing that this replica has yet to apply withdraws what was read.
 	VouchedAmong []uint64 `protobuf:"fixed64,141,rep,packed,name=vouched_among,json=vouchedAmong,proto3" json:"vouched_among,omitempty"`
 	// The replica's rows differ from another's, and no majority has said which are right.
-	Disputed    bool                      `protobuf:"varint,198,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,198,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// For a query of one replica: that whose mistakes its rows would share, which is itself unless they are an unconfirmed copy.
+	Origin      uint64                    `protobuf:"fixed64,455,opt,name=origin,proto3" json:"origin,omitempty"`
 	Inspection  *Inspection               `protobuf:"bytes,14,opt,name=inspection,proto3" json:"inspection,omitempty"`
 	Inventories *Inventories              `protobuf:"bytes,15,opt,name=inventories,proto3" json:"inventories,omitempty"`
 	Lost        *varvepb.ListLostResponse `protobuf:"bytes,16,opt,name=lost,proto3" json:"lost,omitempty"`
@@ -5043,6 +5045,13 @@ func (x *Answer) GetDisputed() bool {
 		return x.Disputed
 	}
 	return false
+}
+
+func (x *Answer) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 func (x *Answer) GetInspection() *Inspection {
@@ -5970,7 +5979,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xd8\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xf1\n" +
 	"\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
@@ -5993,7 +6002,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"keeps_name\x18Z \x01(\bR\tkeepsName\x12\x1d\n" +
 	"\twithdrawn\x18\x8c\x01 \x01(\bR\twithdrawn\x12$\n" +
 	"\rvouched_among\x18\x8d\x01 \x03(\x06R\fvouchedAmong\x12\x1b\n" +
-	"\bdisputed\x18\xc6\x01 \x01(\bR\bdisputed\x12;\n" +
+	"\bdisputed\x18\xc6\x01 \x01(\bR\bdisputed\x12\x17\n" +
+	"\x06origin\x18\xc7\x03 \x01(\x06R\x06origin\x12;\n" +
 	"\n" +
 	"inspection\x18\x0e \x01(\v2\x1b.varve.namespace.InspectionR\n" +
 	"inspection\x12>\n" +

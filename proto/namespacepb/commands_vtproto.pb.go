@@ -2075,6 +2075,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.KeepsName = m.KeepsName
 	r.Withdrawn = m.Withdrawn
 	r.Disputed = m.Disputed
+	r.Origin = m.Origin
 	r.Inspection = m.Inspection.CloneVT()
 	r.Inventories = m.Inventories.CloneVT()
 	r.Recodables = m.Recodables.CloneVT()
@@ -7577,6 +7578,14 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Origin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.DatedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedVersion))
 		i--
@@ -10855,6 +10864,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.DatedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedVersion))
+	}
+	if m.Origin != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23752,6 +23764,16 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 455:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -197,6 +197,7 @@ func (r *replica) finishBatch(o *outcome) {
 		r.raft.ApplyConfChange(change)
 		if change.GetType() == raftpb.ConfChangeRemoveNode {
 			r.forget(ReplicaID(change.GetNodeId()))
+			r.compareIfDisputed()
 		}
 	}
 	if len(o.changes) > 0 {

@@ -36,6 +36,7 @@ type poll struct {
 	pending, silent int
 	lacking         int // will never have a digest
 	hashing         int
+	disputed        bool // some voter with the asker's digest is in dispute
 }
 
 func newPoll() *poll { return &poll{sums: map[uint64][]byte{}, origins: map[uint64]uint64{}} }
@@ -77,6 +78,7 @@ func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
 			p.lacking++
 		default:
 			p.sums[voter], p.origins[voter] = answer.Sum, cmp.Or(answer.Origin, voter)
+			p.disputed = p.disputed || answer.Disputed && bytes.Equal(answer.Sum, mine.sum)
 		}
 	}
 }
@@ -143,13 +145,15 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 		}
 		right := p.majority(len(mine.voters))
 		agreed, proven := bytes.Equal(right, mine.sum), right != nil && p.proves(right, len(mine.voters))
+		// A replica and its copy end no doubt between them, since the one that differed may only be away. If either has heard it, both have.
+		doubted := differs || p.disputed || r.digests.disputed.Load()
 		switch {
-		case agreed && (proven || !differs && p.pending == 0):
+		case agreed && (proven || !doubted && p.pending == 0):
 			if proven {
 				r.confirm()
+				r.setDisputed(mine.index, false)
 			}
 			h.integrity.agreements.Add(1)
-			r.setDisputed(mine.index, false)
 			r.digests.compared.Store(mine.index)
 			r.awaitSlower(ctx, mine, p)
 			return
@@ -158,7 +162,7 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 			h.condemn(r, fmt.Sprintf("its rows at entry %d differ from those of a majority", mine.index))
 			unlock()
 			return
-		case differs:
+		case differs || p.disputed:
 			r.setDisputed(mine.index, true)
 		}
 		// A learner need not wait for a voter that may never catch up. Its rows will count as a copy.
@@ -248,6 +252,13 @@ func (h *Host) CompareSoon(group uint64) {
 	now, last := time.Now(), r.digests.urged.Load()
 	if (last == nil || now.Sub(*last) > maxComparePause) && r.digests.urged.CompareAndSwap(last, &now) {
 		h.submit(group, &proposal{kind: entryCheckpoint, done: func(any, error) {}}) // If it is refused, the next difference asks again.
+	}
+}
+
+// compareIfDisputed follows the removal of a member. That is how an operator takes a side, and it need not wait for the period.
+func (r *replica) compareIfDisputed() {
+	if r.leads() && r.digests.disputed.Load() {
+		go r.host.submit(r.group, &proposal{kind: entryCheckpoint, done: func(any, error) {}}) // If it is refused, the period brings another.
 	}
 }
 

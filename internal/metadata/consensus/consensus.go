@@ -128,9 +128,13 @@ type Status struct {
 	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
 	Fed              uint64      // on the leader: it rises for as long as a learner is catching up
 	Idle             bool
+	// Unaided says of a leader that no other voter is about to apply what it has committed: each is away, lacks entries, or has very much to apply.
+	Unaided bool
 	// Disputed says that the replica differs from another, and that no majority has said which is right.
 	// It says so once no crash can undo that. InDoubt says so at once, and is for whoever would believe the rows.
 	Disputed, InDoubt bool
+	// Origin is the replica whose mistakes this one's rows would share: itself, unless they are an unconfirmed copy.
+	Origin ReplicaID
 	// Recovering says that the replica takes no part in its group yet.
 	Recovering bool
 	// WaitingFor names those whose answers would end its recovery; or after that, while the group has no

@@ -55,6 +55,7 @@ func TestWrongRowsAndTheirCopyDoNotOutvoteTheRightReplica(t *testing.T) {
 	}
 	// That is how an operator takes the side of the two.
 	c.stop(right)
+	c.change((*Host).Remove, 1, id(right))
 	c.eventually("the doubt ends", func() bool { return !c.status(source, 1).Disputed && !c.status(3, 1).Disputed })
 }
 

@@ -186,7 +186,7 @@ func (r *replica) digestAt(index uint64) *consensuspb.Digest {
 	defer d.mu.Unlock()
 	for _, made := range d.recent {
 		if made.index == index {
-			return &consensuspb.Digest{Sum: made.sum, Origin: d.origin.Load()}
+			return &consensuspb.Digest{Sum: made.sum, Origin: d.origin.Load(), Disputed: d.disputed.Load()}
 		}
 	}
 	running := r.stopped() == nil

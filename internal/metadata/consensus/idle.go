@@ -203,7 +203,7 @@ func (r *replica) tickLeader() {
 	r.holdBack = holdBackFor(r.successorsLag())
 	s := r.survey()
 	r.wanted.Store(s.wanted)
-	r.tickCommit = r.commit
+	r.tickCommit, r.unaided = r.commit, !s.aided
 	if !slices.Equal(s.caughtUp, r.caughtUp) {
 		r.caughtUp = slices.Clone(s.caughtUp)
 	}
@@ -229,6 +229,7 @@ func (r *replica) tickLeader() {
 type survey struct {
 	caughtUp, absent []ReplicaID
 	catchingUp       bool   // one that is there lacks something
+	aided            bool   // a voter has the commits, and will soon have applied them
 	restless         bool   // one that is there has not agreed to go idle
 	wanted           uint64 // the lowest index after which one of those needs entries, or 0
 }
@@ -259,6 +260,7 @@ func (r *replica) survey() (s survey) {
 		}
 		if p.State == tracker.StateReplicate && (p.Match >= r.tickCommit || p.IsLearner && lapped) {
 			s.caughtUp = append(s.caughtUp, id)
+			s.aided = s.aided || !p.IsLearner && f.report.lagTicks <= uint64(toleratedLag/r.host.config.Tick)
 		}
 		if p.State != tracker.StateReplicate || p.Match < r.last {
 			s.catchingUp = true

@@ -71,6 +71,7 @@ type replica struct {
 	gathered  gathered
 	followers map[ReplicaID]*follower
 	caughtUp  []ReplicaID
+	unaided   bool
 	// offeredTerm is the last that a leader has asked it to take over in.
 	offeredTerm uint64
 	idleness
@@ -309,7 +310,7 @@ func (r *replica) steppedDown() {
 	r.hurryProposed()
 	r.cancelSnapshots()
 	clear(r.followers)
-	r.caughtUp, r.quietTicks, r.silentTicks = nil, 0, 0
+	r.caughtUp, r.unaided, r.quietTicks, r.silentTicks = nil, false, 0, 0
 	r.wanted.Store(0)
 }
 
@@ -370,7 +371,7 @@ func (r *replica) publish() {
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.Leader, r.status.Term, r.status.Idle, r.status.CaughtUp = r.leader, r.term, r.idle, r.caughtUp
-	r.status.Commit = r.commit
+	r.status.Commit, r.status.Unaided = r.commit, r.unaided
 }
 
 func (r *replica) publishMembers() {

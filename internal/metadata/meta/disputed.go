@@ -19,7 +19,7 @@ import (
 // all reads meanwhile would lock every file away for one row. So a client's read is answered if the replicas give it the same answer.
 
 // corroborate is nil if an answer is not in dispute, or if all the replicas that answer give it too, and there are several.
-// A majority is not enough, since it may be a replica and its copy.
+// A majority is not enough, since it may be a replica and its copy. Those count as one, also while nobody else answers.
 func (c *Client) corroborate(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, answer *pb.Answer) error {
 	if !answer.Disputed || !readsForClient(query) {
 		return nil
@@ -32,7 +32,8 @@ func (c *Client) corroborate(ctx context.Context, ns *clusterpb.Namespace, query
 	// A follower may be a moment behind.
 	for began := time.Now(); ctx.Err() == nil && time.Since(began) < attemptTimeout; sleep(ctx, longestPause) {
 		answers := c.askAll(ctx, ns, query)
-		if len(answers) > 1 && !slices.ContainsFunc(answers, func(other *pb.Answer) bool { return !proto.Equal(substance(answer), substance(other)) }) {
+		several := slices.ContainsFunc(answers, func(other *pb.Answer) bool { return other.Origin != answers[0].Origin })
+		if several && !slices.ContainsFunc(answers, func(other *pb.Answer) bool { return !proto.Equal(substance(answer), substance(other)) }) {
 			return nil
 		}
 	}
@@ -52,7 +53,7 @@ func readsForClient(query *pb.Query) bool {
 // substance is an answer without what its replica says of itself.
 func substance(answer *pb.Answer) *pb.Answer {
 	answer = answer.CloneVT()
-	answer.Disputed, answer.Renew, answer.VouchedAmong = false, false, nil
+	answer.Disputed, answer.Renew, answer.VouchedAmong, answer.Origin = false, false, nil, 0
 	return answer
 }
 

@@ -146,7 +146,10 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 	}
 	answer, err := s.answer(c.Group, query, allowed)
 	if err == nil {
-		answer.VouchedAmong = voters
+		if answer.VouchedAmong = voters; c.ThisReplica {
+			status, _ := s.host.Status(c.Group)
+			answer.Origin = uint64(status.Origin)
+		}
 	}
 	return answer, err
 }

@@ -25,6 +25,8 @@ import (
 const (
 	// secondWait outlasts a slow sync and a slow piece, and ends before the caller's search does.
 	secondWait = 6500 * time.Millisecond
+	// unaidedWait is what the voters have all the same, when none seems to be in a state to answer.
+	unaidedWait = 250 * time.Millisecond
 	// A larger query takes the lane for calls, so that it holds no heartbeat up.
 	maxControlQueryBytes = 4 << 10
 )
@@ -102,6 +104,7 @@ func (s *Server) move(status consensus.Status, motion *metapb.Motion, heard func
 	if len(motion.Query) > maxControlQueryBytes {
 		lane = transport.Calls
 	}
+	motion.Origin, motion.Disputed = uint64(status.Origin), status.InDoubt
 	for _, voter := range otherVoters(status) {
 		motion := motion.CloneVT()
 		motion.Replica = uint64(voter)
@@ -119,6 +122,13 @@ func otherVoters(status consensus.Status) []consensus.ReplicaID {
 	return slices.DeleteFunc(slices.Clone(status.Voters), func(id consensus.ReplicaID) bool { return id == status.Self })
 }
 
+// mayAnswerAlone is for when nobody has seconded or objected. A voter that is full, or far behind, makes a majority and has no opinion, maybe
+// for hours. The loss of the other must not lock the files away, so the leader is then believed, as the last replica of an outage is.
+func (s *Server) mayAnswerAlone(group uint64) bool {
+	status, _ := s.host.Status(group)
+	return status.Unaided && !status.InDoubt && status.Stopped == nil
+}
+
 // secondResult returns what to call in place of done. A result that nobody seconds is in doubt, since its entry is applied.
 func (s *Server) secondResult(group uint64, done func(any, error)) func(any, error) {
 	return func(result any, err error) {
@@ -133,18 +143,34 @@ func (s *Server) secondResult(group uint64, done func(any, error)) func(any, err
 			done(mine.result, nil)
 			return
 		}
-		var agreed, failed atomic.Int32
+		var ended, differed atomic.Bool
+		var failed atomic.Int32
+		give := func() {
+			if !ended.Swap(true) {
+				done(mine.result, nil)
+			}
+		}
+		giveIfAlone := func() {
+			if !differed.Load() && s.mayAnswerAlone(group) {
+				give()
+			}
+		}
+		if status.Unaided {
+			time.AfterFunc(unaidedWait, giveIfAlone)
+		}
 		s.move(status, &metapb.Motion{Group: group, Index: mine.index}, func(opinion *metapb.Opinion) {
 			if opinion != nil && opinion.Sum == mine.sum {
-				if agreed.Add(1) == 1 {
-					done(mine.result, nil)
-				}
+				give()
 				return
 			}
 			if opinion != nil {
+				differed.Store(true)
 				s.differs(group, mine.index)
 			}
-			if failed.Add(1) == others {
+			if failed.Add(1) < others {
+				return
+			}
+			if giveIfAlone(); !ended.Swap(true) {
 				done(nil, errs.New(errs.Unknown, "the command was applied, but no other replica has confirmed its result"))
 			}
 		})
@@ -165,8 +191,13 @@ func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Rep
 	}
 	motion := &metapb.Motion{}
 	err := motion.UnmarshalVT(data)
-	if status, _ := s.host.Status(motion.Group); err != nil || uint64(status.Self) != motion.Replica {
+	status, _ := s.host.Status(motion.Group)
+	if err != nil || uint64(status.Self) != motion.Replica {
 		reply(nil, errs.New(errs.Unavailable, "this node has no such replica"))
+		return
+	}
+	if (motion.Disputed || status.InDoubt) && motion.Origin == uint64(status.Origin) {
+		reply(nil, errs.New(errs.Unavailable, "this replica's rows are in doubt, and would share the leader's mistakes"))
 		return
 	}
 	// Here, before the link's next message can commit a later entry.

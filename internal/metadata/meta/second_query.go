@@ -63,21 +63,38 @@ func (q *secondedQuery) decide(motion *metapb.Motion, mark *consensus.Mark, opin
 	if q.endsSooner(mine) && q.again(mine) {
 		return
 	}
-	err = errs.New(errs.Unavailable, "no other replica has confirmed the answer in time")
-	for range cap(opinions) {
-		switch opinion := <-opinions; {
-		case opinion == nil:
-		case opinion.Sum == mine.Sum:
-			q.enqueue(func() { q.answer(answer, 0) }) // To encode a page is work too.
-			return
-		case !opinion.Later && !mine.Later && opinion.DueWork == mine.DueWork:
-			s.differs(q.Group, motion.Index)
-			err = errs.New(errs.Unavailable, "its replicas hold different rows, and do not agree on this answer; see `varve status`")
-		case q.again(opinion):
+	give := func() { q.enqueue(func() { q.answer(answer, 0) }) } // To encode a page is work too.
+	look, differed := time.NewTicker(unaidedWait), false
+	defer look.Stop()
+	for awaited := cap(opinions); awaited > 0; {
+		select {
+		case opinion := <-opinions:
+			switch awaited--; {
+			case opinion == nil:
+			case opinion.Sum == mine.Sum:
+				give()
+				return
+			case !opinion.Later && !mine.Later && opinion.DueWork == mine.DueWork:
+				differed = true
+				s.differs(q.Group, motion.Index)
+			case q.again(opinion):
+				return
+			}
+			if awaited > 0 {
+				continue
+			}
+		case <-look.C:
+		}
+		if !differed && s.mayAnswerAlone(q.Group) {
+			give()
 			return
 		}
 	}
-	q.refuse(err)
+	if differed {
+		q.refuse(errs.New(errs.Unavailable, "its replicas hold different rows, and do not agree on this answer; see `varve status`"))
+	} else {
+		q.refuse(errs.New(errs.Unavailable, "no other replica has confirmed the answer in time"))
+	}
 }
 
 func (q *secondedQuery) endsSooner(opinion *metapb.Opinion) bool {

@@ -158,8 +158,9 @@ func (j *judges) archived(ctx context.Context, id uint64) bool {
 func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed int, names *[]block.ShardName) iter.Seq2[consensus.ReplicaID, []pb.Verdict] {
 	return func(yield func(consensus.ReplicaID, []pb.Verdict) bool) {
 		var slow []consensus.ReplicaID
+		heard := map[uint64]bool{}
 		for _, replica := range j.inOrder(ns) {
-			if verdicts, late := j.ask(ctx, ns, replica, *names, verdictPatience); late {
+			if verdicts, late := j.ask(ctx, ns, replica, *names, verdictPatience, heard); late {
 				slow = append(slow, replica)
 			} else if verdicts != nil {
 				if needed--; !yield(replica, verdicts) {
@@ -172,7 +173,7 @@ func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed in
 			if needed <= 0 || wait == verdictPatience || j.Net.Suspect(replica.Peer().Node) {
 				continue
 			}
-			if verdicts, _ := j.ask(ctx, ns, replica, *names, wait); verdicts != nil {
+			if verdicts, _ := j.ask(ctx, ns, replica, *names, wait, heard); verdicts != nil {
 				j.mu.Lock()
 				delete(j.shunned, replica.Peer().Node) // Else the next question might find nobody to ask.
 				j.mu.Unlock()
@@ -184,12 +185,19 @@ func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed in
 	}
 }
 
-// ask returns nil for no answer, and says whether that was for want of time.
-func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica consensus.ReplicaID, names []block.ShardName, wait time.Duration) (_ []pb.Verdict, late bool) {
+// ask returns nil for no answer, and says whether that was for want of time. heard has the origins of the rows that have answered,
+// and whether those are in dispute. Such rows and their copy have one word between them.
+func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica consensus.ReplicaID, names []block.ShardName, wait time.Duration,
+	heard map[uint64]bool,
+) (_ []pb.Verdict, late bool) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	answer, err := j.Meta.QueryReplica(ctx, ns, uint64(replica), &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}})
 	if err == nil && len(answer.Verdicts) == len(names) {
+		if disputed, again := heard[answer.Origin]; again && (disputed || answer.Disputed) {
+			return nil, false
+		}
+		heard[answer.Origin] = answer.Disputed
 		return answer.Verdicts, false
 	}
 	j.Log.Debug("a replica gave no verdict", "namespace", ns.Name, "replica", replica, "error", err)
