@@ -54,6 +54,9 @@ The cost is that wait, and that wrong rows are believed in this state, as they w
 Any replica whose header had a seal told the root to delete the namespace, and the stores then erase all its blocks. It now asks the others first, and two that are in no dispute must have the seal.
 `TestOneReplicasRowsDeleteNoNamespace` failed without that. The cost: a removal whose gateway died waits until two replicas run.
 
+Such a leader's `not_found` was refused for want of a second, and then got out all the same when the replicas were asked themselves. In a group that is led, one replica's rows that have something removed now
+make the read `unavailable` if another still serves it. `TestOneReplicaDoesNotSayThatANamespaceIsDeletedWhileTheOthersHaveIt` failed without that.
+
 A shard of a living namespace already needed the word of two replicas before it was erased. [A copy's word](bug-new-copies-outvote.md#a-crash-ended-the-dispute) no longer counts in a dispute.
 
 ## What is left
@@ -63,4 +66,4 @@ A shard of a living namespace already needed the word of two replicas before it 
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other. To refuse a copy's word would stop a group that has just mended itself and lost its third voter.
 - **Not tried: the root.** Its results and its map go by one replica until the next comparison. A wrong tombstone there has a namespace's replicas dropped and its shards erased. Any node passes the map on, so to ask a second voter before erasing would not save the rows:
   each change would need a second before it left the root. `TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing` is expected to fail, as the known bug `wrong-root`.
-- **Not tried:** what repair, `status` and `ok-to-stop` read; and a replica's word that a snapshot or a namespace is removed, which is taken when the leader gives no answer. These go by one replica too.
+- **Not tried:** what repair, `status` and `ok-to-stop` read. These go by one replica too.

@@ -125,8 +125,8 @@ func (s *Server) aside(c call, run func()) {
 
 // QueryStale reads a snapshot or a version from the replicas' own rows, or returns nil. If the group is led, its majority may have
 // withdrawn that, so a majority must vouch for it. If not, one replica's word is taken, unless another knows that it is
-// withdrawn: that is then the answer's error. Otherwise that a replica has not got something proves nothing, and nor does what
-// it has of a branch.
+// withdrawn: that is then the answer's error, though in a group that is led not by one replica's rows against another's.
+// Otherwise that a replica has not got something proves nothing, and nor does what it has of a branch.
 func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, led bool) (found *pb.Answer) {
 	replicas := c.unsuspected(ns)
 	ctx, cancel := context.WithCancel(ctx)
@@ -150,14 +150,18 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 		}()
 	}
 	vouched, said := map[string]int{}, map[uint64]int{}
-	var seconded *pb.Answer
+	var seconded, withdrawn *pb.Answer
+	served := false
 	for range replicas {
-		switch answer := <-answers; {
+		answer := <-answers
+		switch served = served || answer != nil && answer.Error == nil; {
+		case answer.GetWithdrawn() && (!led || withdrawn != nil || answer.Origin == 0):
+			return answer // What a replica has been told comes from no rows, and so has no origin.
 		case answer.GetWithdrawn():
-			return answer
+			withdrawn = answer // It may be the very word that the leader found no second for.
 		case forbidden.Load():
 			return nil
-		case answer == nil || answer.Error != nil || answer.Branch:
+		case withdrawn != nil || answer == nil || answer.Error != nil || answer.Branch:
 		case led && len(answer.VouchedAmong) > 0:
 			// The leader's answer may have been refused for its rows, so here too it takes two that say the same.
 			voters, sum := fmt.Sprint(slices.Sorted(slices.Values(answer.VouchedAmong))), sumOfFixed(answer)
@@ -171,6 +175,9 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 			found = answer
 			time.AfterFunc(lookTimeout, cancel) // The others have so long to object.
 		}
+	}
+	if withdrawn != nil && !served {
+		return withdrawn
 	}
 	return found
 }

@@ -14,23 +14,41 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
+// withSeals gives the first so many nodes a seal that no log has.
+func withSeals(t *testing.T, sealed uint32, test func(g *trio)) {
+	sealing := &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{}}}
+	withPreparedTrio(t, func(g *trio) {
+		g.mayNotAnswer, g.seed = true, func(node uint32, batch *tables.Batch) {
+			if node > sealed {
+				return
+			}
+			machine, err := namespace.Open(&batch.Reader)
+			if err != nil || machine.Apply(batch, 1, encode(&pb.Entry{Format: namespace.EntryFormat, Command: encode(sealing)})).Error != nil {
+				g.t.Fatalf("it was not sealed: %v", err)
+			}
+			machine.Finish(batch)
+		}
+	}, test)
+}
+
+func TestOneReplicaDoesNotSayThatANamespaceIsDeletedWhileTheOthersHaveIt(t *testing.T) {
+	for _, sealed := range []uint32{1, 3} {
+		withSeals(t, sealed, func(g *trio) {
+			time.Sleep(10 * time.Second)
+			for range 20 {
+				answer := g.client.QueryStale(g.t.Context(), g.ns, &pb.Query{Ref: "v0", Op: &pb.Query_List{List: &pb.List{}}}, true)
+				if answer.GetWithdrawn() != (sealed == 3) {
+					g.t.Fatalf("%d of three replicas have a seal, and they gave %v", sealed, answer)
+				}
+			}
+		})
+	}
+}
+
 // The stores erase every block of a namespace that the root has been told is sealed.
 func TestOneReplicasRowsDeleteNoNamespace(t *testing.T) {
-	sealing := &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{}}}
 	for _, sealed := range []uint32{1, 3} {
-		withPreparedTrio(t, func(g *trio) {
-			g.seed = func(node uint32, batch *tables.Batch) {
-				if node > sealed {
-					return
-				}
-				machine, err := namespace.Open(&batch.Reader)
-				if err != nil || machine.Apply(batch, 1, encode(&pb.Entry{Format: namespace.EntryFormat, Command: encode(sealing)})).Error != nil {
-					g.t.Fatalf("it was not sealed: %v", err)
-				}
-				machine.Finish(batch)
-			}
-			g.mayNotAnswer = true
-		}, func(g *trio) {
+		withSeals(t, sealed, func(g *trio) {
 			var told atomic.Bool
 			g.nets[4].Handle(kindPropose, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 				told.Store(true)
