@@ -243,7 +243,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 		return running.member.Run(ctx)
 	})
 	group.Go(func() error { return n.witness.Run(ctx, parts.Host, n.store) })
-	group.Go(func() error { n.discardFormer(ctx, parts.Maps, parts.Net.Self()); return nil })
+	group.Go(func() error { n.discardFormer(ctx, parts.Meta, parts.Maps, parts.Net.Self()); return nil })
 	group.Go(func() error { reporter.run(ctx); return nil })
 	group.Go(func() error { return n.watchDisks(ctx) })
 	group.Go(func() error { n.scrubIdentity(ctx, identity); return nil })

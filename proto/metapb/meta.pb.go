@@ -129,7 +129,12 @@ type Reply struct {
 	// The leader's Raft ID, if this replica knows it.
 	Leader uint64 `protobuf:"fixed64,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The node has no replica of the group, so the map of whoever asks may be old.
-	Absent        bool `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent bool `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
+	// Of the rows of a replica of the root that gives its own word, as they are in a namespace's Answer.
+	Origin   uint64 `protobuf:"fixed64,475,opt,name=origin,proto3" json:"origin,omitempty"`
+	Disputed bool   `protobuf:"varint,476,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// That replica is the root's only voter.
+	OnlyVoter     bool `protobuf:"varint,477,opt,name=only_voter,json=onlyVoter,proto3" json:"only_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,12 +197,35 @@ func (x *Reply) GetAbsent() bool {
 	return false
 }
 
+func (x *Reply) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Reply) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
+func (x *Reply) GetOnlyVoter() bool {
+	if x != nil {
+		return x.OnlyVoter
+	}
+	return false
+}
+
 // MapQuery asks the root for the changes to its map after an epoch.
 type MapQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	// If set, the answer holds only this namespace's tombstone, if the archive has it, and is no part of a map.
-	Archived      uint64 `protobuf:"fixed64,100,opt,name=archived,proto3" json:"archived,omitempty"`
+	Archived uint64 `protobuf:"fixed64,100,opt,name=archived,proto3" json:"archived,omitempty"`
+	// With `this_replica` the answer is a map that is made from the replica's own rows. If this is set, it has that group's record alone.
+	OnlyGroup     uint64 `protobuf:"fixed64,478,opt,name=only_group,json=onlyGroup,proto3" json:"only_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +270,13 @@ func (x *MapQuery) GetSince() uint64 {
 func (x *MapQuery) GetArchived() uint64 {
 	if x != nil {
 		return x.Archived
+	}
+	return 0
+}
+
+func (x *MapQuery) GetOnlyGroup() uint64 {
+	if x != nil {
+		return x.OnlyGroup
 	}
 	return 0
 }
@@ -485,15 +520,21 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\x05vouch\x18\x8c\x01 \x01(\bR\x05vouch\x12\x1f\n" +
 	"\n" +
 	"unseconded\x18\xed\x02 \x01(\bR\n" +
-	"unseconded\"i\n" +
+	"unseconded\"\xbf\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x06R\x06leader\x12\x16\n" +
-	"\x06absent\x18\x04 \x01(\bR\x06absent\"<\n" +
+	"\x06absent\x18\x04 \x01(\bR\x06absent\x12\x17\n" +
+	"\x06origin\x18\xdb\x03 \x01(\x06R\x06origin\x12\x1b\n" +
+	"\bdisputed\x18\xdc\x03 \x01(\bR\bdisputed\x12\x1e\n" +
+	"\n" +
+	"only_voter\x18\xdd\x03 \x01(\bR\tonlyVoter\"\\\n" +
 	"\bMapQuery\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
-	"\barchived\x18d \x01(\x06R\barchived\"B\n" +
+	"\barchived\x18d \x01(\x06R\barchived\x12\x1e\n" +
+	"\n" +
+	"only_group\x18\xde\x03 \x01(\x06R\tonlyGroup\"B\n" +
 	"\n" +
 	"Withdrawal\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1a\n" +

@@ -55,6 +55,9 @@ func (m *Reply) CloneVT() *Reply {
 	r.Elsewhere = m.Elsewhere
 	r.Leader = m.Leader
 	r.Absent = m.Absent
+	r.Origin = m.Origin
+	r.Disputed = m.Disputed
+	r.OnlyVoter = m.OnlyVoter
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -78,6 +81,7 @@ func (m *MapQuery) CloneVT() *MapQuery {
 	r := new(MapQuery)
 	r.Since = m.Since
 	r.Archived = m.Archived
+	r.OnlyGroup = m.OnlyGroup
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -284,6 +288,38 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyVoter {
+		i--
+		if m.OnlyVoter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Disputed {
+		i--
+		if m.Disputed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Origin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xd9
+	}
 	if m.Absent {
 		i--
 		if m.Absent {
@@ -349,6 +385,14 @@ func (m *MapQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyGroup != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OnlyGroup))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.Archived != 0 {
 		i -= 8
@@ -604,6 +648,15 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Absent {
 		n += 2
 	}
+	if m.Origin != 0 {
+		n += 10
+	}
+	if m.Disputed {
+		n += 3
+	}
+	if m.OnlyVoter {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -618,6 +671,9 @@ func (m *MapQuery) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Since))
 	}
 	if m.Archived != 0 {
+		n += 10
+	}
+	if m.OnlyGroup != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -1003,6 +1059,56 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Absent = bool(v != 0)
+		case 475:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 476:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disputed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disputed = bool(v != 0)
+		case 477:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1082,6 +1188,16 @@ func (m *MapQuery) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Archived = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 478:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyGroup", wireType)
+			}
+			m.OnlyGroup = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OnlyGroup = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -51,12 +51,7 @@ func Seed(batch *tables.Batch, clusterID string, first *clusterpb.Node) {
 
 // Open reads the root's rows, and from then on tells the cache of all that is applied.
 func Open(rows *tables.Reader, cache *Cache) (*Machine, error) {
-	whole := &clusterpb.Delta{}
-	if !rows.Get([]byte{headTable}, whole) {
-		rows.Fail(errors.New("the head row is missing"))
-	}
-	whole.Nodes = readTable[clusterpb.Node](rows, nodeTable)
-	whole.Namespaces = readTable[clusterpb.Namespace](rows, namespaceTable)
+	whole := ReadGroups(rows)
 	whole.Keys = readTable[clusterpb.Key](rows, keyTable)
 	whole.Homes = readTable[clusterpb.Home](rows, homeTable)
 	if err := rows.Err(); err != nil {
@@ -66,6 +61,31 @@ func Open(rows *tables.Reader, cache *Cache) (*Machine, error) {
 		return nil, fmt.Errorf("the root group here is of cluster %s, but the node is of %s", whole.ClusterId, cache.Map().ClusterID())
 	}
 	return &Machine{state: NewMap(whole), cache: cache}, nil
+}
+
+// ReadGroups returns what the root's rows have of the nodes and of every group.
+func ReadGroups(rows *tables.Reader) *clusterpb.Delta {
+	all := readHead(rows)
+	all.Nodes = readTable[clusterpb.Node](rows, nodeTable)
+	all.Namespaces = readTable[clusterpb.Namespace](rows, namespaceTable)
+	return all
+}
+
+// ReadGroup returns what they have of one group, even in the archive.
+func ReadGroup(rows *tables.Reader, group uint64) *clusterpb.Delta {
+	one := readHead(rows)
+	if ns := new(clusterpb.Namespace); rows.Get(namespaceKey(group), ns) || rows.Get(archiveKey(group), ns) {
+		one.Namespaces = append(one.Namespaces, ns)
+	}
+	return one
+}
+
+func readHead(rows *tables.Reader) *clusterpb.Delta {
+	head := &clusterpb.Delta{}
+	if !rows.Get([]byte{headTable}, head) {
+		rows.Fail(errors.New("the head row is missing"))
+	}
+	return head
 }
 
 func readTable[R any, P interface {

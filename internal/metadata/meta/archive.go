@@ -44,7 +44,7 @@ func (s *Server) dropArchived(ctx context.Context) {
 		var again <-chan time.Time
 		if m := s.maps.Map(); m.ArchivedEpoch() > followed {
 			for _, group := range s.host.Groups() {
-				if group != cluster.RootGroup && m.NamespaceByID(group) == nil && (!root.Archived(ctx, group) || s.drop(group) != nil) {
+				if group != cluster.RootGroup && m.NamespaceByID(group) == nil && (!root.Archived(ctx, group) || s.dropIfSeconded(ctx, group) != nil) {
 					again = time.After(followAgainAfter)
 				}
 			}

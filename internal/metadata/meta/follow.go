@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,9 +26,9 @@ func (s *Server) followDirectory(ctx context.Context) {
 		m := s.maps.Map()
 		var work errgroup.Group
 		work.SetLimit(foundingsAtOnce)
-		work.Go(func() error { return s.followReplicas(m, cluster.RootGroup) })
+		work.Go(func() error { return s.followReplicas(ctx, m, cluster.RootGroup) })
 		for _, ns := range m.Since(followed).Namespaces {
-			work.Go(func() error { return s.follow(m, ns) })
+			work.Go(func() error { return s.follow(ctx, m, ns) })
 		}
 		var again <-chan time.Time
 		if err := work.Wait(); err != nil {
@@ -45,11 +46,11 @@ func (s *Server) followDirectory(ctx context.Context) {
 	}
 }
 
-func (s *Server) follow(m *cluster.Map, ns *clusterpb.Namespace) error {
+func (s *Server) follow(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace) error {
 	if ns.Tombstone != nil {
-		return s.drop(ns.Id)
+		return s.dropIfSeconded(ctx, ns.Id)
 	}
-	if err := s.followReplicas(m, ns.Id); err != nil {
+	if err := s.followReplicas(ctx, m, ns.Id); err != nil {
 		return err
 	}
 	founders, mine := make([]consensus.ReplicaID, len(ns.Founders)), false
@@ -65,9 +66,9 @@ func (s *Server) follow(m *cluster.Map, ns *clusterpb.Namespace) error {
 }
 
 // followReplicas makes only a learner anew. A replica that has come further had rows, so if it is not here it is lost.
-func (s *Server) followReplicas(m *cluster.Map, group uint64) error {
+func (s *Server) followReplicas(ctx context.Context, m *cluster.Map, group uint64) error {
 	if status, hosted := s.host.Status(group); hosted && m.Left(group, status.Self) {
-		if err := s.drop(group); err != nil {
+		if err := s.dropIfSeconded(ctx, group); err != nil {
 			return err
 		}
 	}
@@ -77,6 +78,18 @@ func (s *Server) followReplicas(m *cluster.Map, group uint64) error {
 		}
 	}
 	return nil
+}
+
+// dropIfSeconded is for a replica that the map has no more use for. A seal in its own rows is as good a second as any of the root's.
+func (s *Server) dropIfSeconded(ctx context.Context, group uint64) error {
+	status, hosted := s.host.Status(group)
+	r := s.replica(group)
+	sealed := r != nil && r.now().SealIndex != 0 && isDeleted(s.maps.Map(), group)
+	unwanted := func(m *cluster.Map) bool { return isDeleted(m, group) || m.Left(group, status.Self) }
+	if hosted && !sealed && !NewClient(s.net, s.maps).RootSeconds(ctx, group, unwanted) {
+		return fmt.Errorf("the map has no use for the replica of group %x, which is kept until two of the root's replicas say so", group)
+	}
+	return s.drop(group)
 }
 
 func (s *Server) drop(group uint64) error {

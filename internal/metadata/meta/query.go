@@ -63,6 +63,10 @@ func (c call) enqueue(run func()) {
 }
 
 func (s *Server) query(c call) {
+	if c.Group == cluster.RootGroup && c.ThisReplica {
+		c.enqueue(func() { s.answerFromRootRows(c) })
+		return
+	}
 	if !c.AnyReplica && !c.ThisReplica {
 		s.queryFresh(c)
 		return

@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -99,11 +97,8 @@ type ruling struct{ erase, keep, undecided []block.ShardName }
 // word trashed the shard, and nobody has to remember which that was. A group of one has only itself.
 func (j *judges) secondWord(ctx context.Context, names []block.ShardName) (r ruling) {
 	ns := j.Maps.Map().NamespaceByID(names[0].Namespace)
-	if ns == nil && j.archived(ctx, names[0].Namespace) {
-		return ruling{erase: names}
-	}
-	if ns.GetTombstone() != nil {
-		if j.rootConfirms(ctx, ns) {
+	if ns.GetTombstone() != nil || ns == nil && j.archived(ctx, names[0].Namespace) {
+		if j.Meta.DeletionIsSeconded(ctx, names[0].Namespace) {
 			return ruling{erase: names}
 		}
 		return ruling{undecided: names}
@@ -134,16 +129,6 @@ func (j *judges) secondWord(ctx context.Context, names []block.ShardName) (r rul
 		}
 	}
 	return r
-}
-
-// rootConfirms reads a tombstone afresh, into a map that has never held it: this node's own gave the first word.
-func (j *judges) rootConfirms(ctx context.Context, ns *clusterpb.Namespace) bool {
-	m, fresh := j.Maps.Map(), cluster.NewCache()
-	fresh.Merge(&clusterpb.Delta{ClusterId: m.ClusterID(), Epoch: max(ns.Epoch, 2) - 1, Root: m.Root()})
-	ctx, cancel := context.WithTimeout(ctx, verdictPatience)
-	defer cancel()
-	_, err := meta.NewClient(j.Net, fresh).Refresh(ctx)
-	return err == nil && fresh.Map().NamespaceByID(ns.Id).GetTombstone() != nil
 }
 
 // archived is for a namespace that the map lacks: this store may have been away for as long as its tombstone was there.

@@ -4,26 +4,49 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// The root's leader answers from its map, which is the one that all of the rig share. No entry of any log has this tombstone.
-func TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing(t *testing.T) {
-	r := newRig(t)
-	ns := r.create("tiles", 1<<20)
+// entomb puts a tombstone that no log has in the map of the root's leader, which is the one that all of the rig share.
+func (r *rig) entomb(ns *clusterpb.Namespace) {
 	m, wrong := r.maps.Map(), ns.CloneVT()
 	wrong.Epoch, wrong.Tombstone = m.Epoch()+1, &clusterpb.Tombstone{SealIndex: 1}
 	delta := m.Since(m.Epoch()).CloneVT()
 	delta.Epoch, delta.Namespaces = wrong.Epoch, []*clusterpb.Namespace{wrong}
 	r.maps.Merge(delta)
 	if r.maps.Map().NamespaceByID(ns.Id).GetTombstone() == nil {
-		t.Fatal("the map has not taken the tombstone")
+		r.t.Fatal("the map has not taken the tombstone")
 	}
+}
+
+func TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing(t *testing.T) {
+	r := newRig(t)
+	ns := r.create("tiles", 1<<20)
+	r.commit(ns, files{"a": random(1000)})
+	r.entomb(ns)
 	// A question that is not answered in time decides nothing, and so shows nothing.
-	var ruled ruling
-	for try := 0; try < 10 && len(ruled.erase) == 0; try++ {
-		ruled = newJudges(r.config(firstStore)).secondWord(t.Context(), []block.ShardName{{Namespace: ns.Id}})
+	for range 10 {
+		if ruled := newJudges(r.config(firstStore)).secondWord(t.Context(), []block.ShardName{{Namespace: ns.Id}}); len(ruled.erase) > 0 {
+			t.Fatal("shards of a namespace that was never sealed are erased on the word of the root's leader")
+		}
 	}
-	knownbug.Expect(t, "wrong-root", len(ruled.erase) > 0, "shards of a namespace that was never sealed are erased on the word of the root's leader")
+}
+
+func TestATombstoneThatOnlyTheRootsLeaderHasHidesNoFile(t *testing.T) {
+	r := newRig(t)
+	ns := r.create("tiles", 1<<20)
+	r.commit(ns, files{"a": random(1000)})
+	r.entomb(ns)
+	var err error
+	r.eventually("the read is answered", func() bool {
+		var d *gateway.Download
+		if d, err = r.gateway.Open(t.Context(), gateway.Address{Namespace: ns.Name, Path: "a", Range: gateway.Range{Length: 1}}); err == nil {
+			d.Close()
+		}
+		return !errs.Is(err, errs.Unavailable)
+	})
+	knownbug.Expect(t, "wrong-root", errs.Is(err, errs.NotFound), "a namespace that was never sealed is not_found on the word of the root's leader")
 }
