@@ -125,7 +125,7 @@ func (s *Server) aside(c call, run func()) {
 
 // QueryStale reads a snapshot or a version from the replicas' own rows, or returns nil. If the group is led, its majority may have
 // withdrawn that, so a majority must vouch for it. If not, one replica's word is taken, unless another knows that it is
-// withdrawn: that is then the answer's error, though in a group that is led not by one replica's rows against another's.
+// withdrawn: that is then the answer's error. One replica's rows say so alone only in an outage, and never against another's.
 // Otherwise that a replica has not got something proves nothing, and nor does what it has of a branch.
 func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, led bool) (found *pb.Answer) {
 	replicas := c.unsuspected(ns)
@@ -155,10 +155,13 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 	for range replicas {
 		answer := <-answers
 		switch served = served || answer != nil && answer.Error == nil; {
-		case answer.GetWithdrawn() && (!led || withdrawn != nil || answer.Origin == 0):
+		case answer.GetWithdrawn() && (withdrawn != nil || answer.Origin == 0 || len(ns.Replicas) == 1):
 			return answer // What a replica has been told comes from no rows, and so has no origin.
 		case answer.GetWithdrawn():
 			withdrawn = answer // It may be the very word that the leader found no second for.
+			if !led {
+				time.AfterFunc(lookTimeout, cancel)
+			}
 		case forbidden.Load():
 			return nil
 		case withdrawn != nil || answer == nil || answer.Error != nil || answer.Branch:
@@ -176,8 +179,11 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 			time.AfterFunc(lookTimeout, cancel) // The others have so long to object.
 		}
 	}
-	if withdrawn != nil && !served {
-		return withdrawn
+	switch {
+	case withdrawn == nil:
+		return found
+	case led || served:
+		return nil
 	}
-	return found
+	return withdrawn
 }

@@ -64,3 +64,27 @@ func TestOneReplicasRowsDeleteNoNamespace(t *testing.T) {
 		})
 	}
 }
+
+// The others may be right, whether they serve the namespace or cannot be heard.
+func TestOneReplicasSealIsNotBelievedWhileAnotherCouldSecondIt(t *testing.T) {
+	withSeals(t, 1, func(g *trio) {
+		time.Sleep(10 * time.Second)
+		ask := func(led bool) *pb.Answer {
+			return g.client.QueryStale(g.t.Context(), g.ns, &pb.Query{Ref: "v0", Op: &pb.Query_List{List: &pb.List{}}}, led)
+		}
+		for range 20 {
+			if answer := ask(false); answer != nil {
+				g.t.Fatalf("in an outage one replica has a seal and two have none, and they gave %v", answer)
+			}
+		}
+		for _, n := range g.nets[2:4] {
+			n.Handle(kindQuery, func(transport.Peer, []byte, transport.Reply) {})
+		}
+		if answer := ask(true); answer != nil {
+			g.t.Errorf("in a group that is led, the one replica that is heard gave %v", answer)
+		}
+		if answer := ask(false); !answer.GetWithdrawn() {
+			g.t.Errorf("the last replica of an outage has a seal, and gave %v", answer)
+		}
+	})
+}
