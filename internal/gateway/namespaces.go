@@ -52,7 +52,7 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	before := g.maps.Map().Epoch()
-	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true}
+	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true, MarkOldSuccessors: true}
 	if _, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}); err != nil {
 		return nil, err
 	}

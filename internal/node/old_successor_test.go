@@ -31,7 +31,7 @@ func TestASuccessorFromAnOlderBuildServesNoVersionIDOfItsPredecessor(t *testing.
 		t.Errorf("its own ID %s reads %q", own, a.body)
 	}
 
-	// It will look like a name's first owner once the tombstone is archived, and the IDs that it gives now must still work.
+	// A name's first owner takes its own IDs in both forms.
 	bare := d.want(http.StatusOK, "PUT /tiles/b", "").header.Get("X-Amz-Version-Id")
 	d.want(http.StatusOK, "GET /tiles/b?versionId="+bare, "")
 	d.want(http.StatusOK, fmt.Sprint("GET /tiles/b?versionId=", bare, "_id", o.mapAt(d.node).Namespace("tiles").Id), "")

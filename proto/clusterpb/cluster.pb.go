@@ -668,7 +668,7 @@ type Namespace struct {
 	Tombstone  *Tombstone  `protobuf:"bytes,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	Epoch      uint64      `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ReplicaSet *ReplicaSet `protobuf:"bytes,8,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
-	// An earlier namespace had its name, or may have had. It never changes.
+	// An earlier namespace had its name, or may have had. It is never unset.
 	Successor     bool `protobuf:"varint,205,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1104,8 +1104,10 @@ type Delta struct {
 	Homes          []*Home     `protobuf:"bytes,20,rep,name=homes,proto3" json:"homes,omitempty"`
 	// Tombstones up to this epoch have left the map for the root's archive. If that is after `since`, `namespaces` holds all that are left.
 	ArchivedEpoch uint64 `protobuf:"varint,100,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Every successor was marked before the first tombstone was archived, those of format 2.10 too.
+	SuccessorsMarked bool `protobuf:"varint,465,opt,name=successors_marked,json=successorsMarked,proto3" json:"successors_marked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -1206,6 +1208,13 @@ func (x *Delta) GetArchivedEpoch() uint64 {
 		return x.ArchivedEpoch
 	}
 	return 0
+}
+
+func (x *Delta) GetSuccessorsMarked() bool {
+	if x != nil {
+		return x.SuccessorsMarked
+	}
+	return false
 }
 
 // Command is an entry of the root group's log. Each is safe to apply twice, however late.
@@ -1825,8 +1834,10 @@ type CreateNamespace struct {
 	Replicas uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// Unset only in older logs, whose namespaces have given out version IDs as if none were a successor.
 	MarkSuccessor bool `protobuf:"varint,205,opt,name=mark_successor,json=markSuccessor,proto3" json:"mark_successor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If this entry begins the archive, it first marks the successors that older entries did not. Unset only in older logs.
+	MarkOldSuccessors bool `protobuf:"varint,465,opt,name=mark_old_successors,json=markOldSuccessors,proto3" json:"mark_old_successors,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreateNamespace) Reset() {
@@ -1890,6 +1901,13 @@ func (x *CreateNamespace) GetReplicas() uint32 {
 func (x *CreateNamespace) GetMarkSuccessor() bool {
 	if x != nil {
 		return x.MarkSuccessor
+	}
+	return false
+}
+
+func (x *CreateNamespace) GetMarkOldSuccessors() bool {
+	if x != nil {
+		return x.MarkOldSuccessors
 	}
 	return false
 }
@@ -2101,7 +2119,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
-	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\x8a\x03\n" +
+	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\xb8\x03\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -2115,7 +2133,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10root_replica_set\x18\a \x01(\v2\x19.varve.cluster.ReplicaSetR\x0erootReplicaSet\x12&\n" +
 	"\x04keys\x18\f \x03(\v2\x12.varve.cluster.KeyR\x04keys\x12)\n" +
 	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\x12%\n" +
-	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\"\xe8\x03\n" +
+	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
+	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\"\xe8\x03\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -2184,13 +2203,14 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03act\x18\x04 \x01(\x0e2\x12.varve.cluster.ActR\x03act\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
-	"\x04home\x18\a \x01(\rR\x04home\"\xa9\x01\n" +
+	"\x04home\x18\a \x01(\rR\x04home\"\xda\x01\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12&\n" +
-	"\x0emark_successor\x18\xcd\x01 \x01(\bR\rmarkSuccessor\"Y\n" +
+	"\x0emark_successor\x18\xcd\x01 \x01(\bR\rmarkSuccessor\x12/\n" +
+	"\x13mark_old_successors\x18\xd1\x03 \x01(\bR\x11markOldSuccessors\"Y\n" +
 	"\x0fDeleteNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\ttombstone\x18\x02 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\"n\n" +

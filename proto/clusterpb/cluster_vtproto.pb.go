@@ -305,6 +305,7 @@ func (m *Delta) CloneVT() *Delta {
 	r.Epoch = m.Epoch
 	r.RootReplicaSet = m.RootReplicaSet.CloneVT()
 	r.ArchivedEpoch = m.ArchivedEpoch
+	r.SuccessorsMarked = m.SuccessorsMarked
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -590,6 +591,7 @@ func (m *CreateNamespace) CloneVT() *CreateNamespace {
 	r.Name = m.Name
 	r.Replicas = m.Replicas
 	r.MarkSuccessor = m.MarkSuccessor
+	r.MarkOldSuccessors = m.MarkOldSuccessors
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Settings }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -1591,6 +1593,18 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuccessorsMarked {
+		i--
+		if m.SuccessorsMarked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ArchivedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedEpoch))
 		i--
@@ -2289,6 +2303,18 @@ func (m *CreateNamespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkOldSuccessors {
+		i--
+		if m.MarkOldSuccessors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.MarkSuccessor {
 		i--
 		if m.MarkSuccessor {
@@ -2855,6 +2881,9 @@ func (m *Delta) SizeVT() (n int) {
 	if m.ArchivedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedEpoch))
 	}
+	if m.SuccessorsMarked {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3134,6 +3163,9 @@ func (m *CreateNamespace) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
 	}
 	if m.MarkSuccessor {
+		n += 3
+	}
+	if m.MarkOldSuccessors {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5726,6 +5758,26 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 465:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuccessorsMarked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuccessorsMarked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7135,6 +7187,26 @@ func (m *CreateNamespace) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MarkSuccessor = bool(v != 0)
+		case 465:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkOldSuccessors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarkOldSuccessors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

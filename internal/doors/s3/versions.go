@@ -33,7 +33,7 @@ func (r *request) versionID(version uint64) string {
 	return names.VersionRef(version)
 }
 
-// isVersionID takes a bound ID in any bucket, since an old successor gives bare ones again once its predecessor is archived.
+// isVersionID takes a bound ID in any bucket, since it can be no other's.
 func (r *request) isVersionID(id string, version uint64) bool {
 	return id == r.versionID(version) || version != 0 && id == names.BoundRef(version, gateway.Found(r.ctx).GetId())
 }

@@ -62,4 +62,5 @@ func (m *Map) dropArchived(delta *clusterpb.Delta) {
 		m.namespaces = slices.DeleteFunc(slices.Clone(m.namespaces), func(ns *clusterpb.Namespace) bool { return ns.Tombstone != nil && ns.Epoch <= archived })
 	}
 	m.archivedEpoch = max(m.archivedEpoch, delta.GetArchivedEpoch())
+	m.successorsMarked = m.successorsMarked || delta.GetSuccessorsMarked()
 }

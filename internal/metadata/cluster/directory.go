@@ -43,15 +43,34 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	replicaSet := firstReplicaSet(founders, cmp.Or(create.Replicas, usualSize), m.state.epoch+1)
 	replicaSet.Home = home.GetId()
 	successor := create.MarkSuccessor && m.state.mayHaveGiven(create.Name)
-	var archived uint64
+	delta := &clusterpb.Delta{}
 	if len(m.state.namespaces) >= maxNamespaces {
-		archived = m.archive(batch)
+		if create.MarkOldSuccessors && m.state.archivedEpoch == 0 {
+			delta.Namespaces, delta.SuccessorsMarked = m.state.markOldSuccessors(), true
+		}
+		delta.ArchivedEpoch = m.archive(batch)
 	}
-	m.change(batch, &clusterpb.Delta{ArchivedEpoch: archived, Namespaces: []*clusterpb.Namespace{{
+	delta.Namespaces = append(delta.Namespaces, &clusterpb.Namespace{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
 		Successor: successor,
-	}}})
+	})
+	m.change(batch, delta)
 	return nil
+}
+
+// markOldSuccessors returns new records for the live namespaces that only a tombstone shows to be successors.
+func (m *Map) markOldSuccessors() (marked []*clusterpb.Namespace) {
+	used := map[string]bool{}
+	for _, ns := range m.namespaces {
+		used[ns.Name] = used[ns.Name] || ns.Tombstone != nil
+	}
+	for _, ns := range m.namespaces {
+		if ns.Tombstone == nil && !ns.Successor && used[ns.Name] {
+			ns = ns.CloneVT()
+			ns.Successor, marked = true, append(marked, ns)
+		}
+	}
+	return marked
 }
 
 // mayHaveGiven is true of any name once there is an archive, which cannot be searched by name.
@@ -59,11 +78,18 @@ func (m *Map) mayHaveGiven(name string) bool {
 	return m.archivedEpoch != 0 || slices.ContainsFunc(m.namespaces, func(ns *clusterpb.Namespace) bool { return ns.Name == name })
 }
 
-// IsOldSuccessor reports whether a namespace took a used name under format 2.10, which did not mark that. Only its predecessor's
-// tombstone shows it, until that is archived.
+// IsOldSuccessor reports whether a record without the mark may be of a namespace that took a used name under format 2.10. Its
+// predecessor's tombstone shows that, and then a later record. If an older build has archived tombstones, nothing rules it out.
 func (m *Map) IsOldSuccessor(ns *clusterpb.Namespace) bool {
-	return !ns.GetSuccessor() && slices.ContainsFunc(m.namespaces, func(other *clusterpb.Namespace) bool {
-		return other.Tombstone != nil && other.Epoch < ns.GetEpoch() && other.Name == ns.Name && other.Id != ns.Id
+	if ns == nil || ns.Successor {
+		return false
+	}
+	// The record may be from an earlier map than this.
+	if now := m.NamespaceByID(ns.Id); now.GetSuccessor() || m.archivedEpoch != 0 && (!m.successorsMarked || now == nil) {
+		return true
+	}
+	return slices.ContainsFunc(m.namespaces, func(other *clusterpb.Namespace) bool {
+		return other.Tombstone != nil && other.Epoch < ns.Epoch && other.Name == ns.Name && other.Id != ns.Id
 	})
 }
 

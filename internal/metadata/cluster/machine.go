@@ -132,6 +132,7 @@ func (m *Machine) Applied() {
 func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 	delta.ClusterId, delta.Epoch = m.state.clusterID, m.state.epoch+1
 	delta.Since, delta.ArchivedEpoch = m.state.epoch, max(delta.ArchivedEpoch, m.state.archivedEpoch)
+	delta.SuccessorsMarked = delta.SuccessorsMarked || m.state.successorsMarked
 	if len(delta.Root) == 0 {
 		delta.Root, delta.RootReplicaSet = m.state.root, m.state.rootReplicaSet
 	}
@@ -160,6 +161,7 @@ func sameFate(a, b *clusterpb.Node) bool {
 func write(batch *tables.Batch, delta *clusterpb.Delta) {
 	batch.Put([]byte{headTable}, &clusterpb.Delta{
 		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet, ArchivedEpoch: delta.ArchivedEpoch,
+		SuccessorsMarked: delta.SuccessorsMarked,
 	})
 	for _, node := range delta.Nodes {
 		batch.Put(nodeKey(node.Id), node)

@@ -37,6 +37,8 @@ type Map struct {
 	namespaces    []*clusterpb.Namespace
 	idsByName     map[string]uint64
 	archivedEpoch uint64
+	// successorsMarked says that no namespace needs the archive to be known as a successor.
+	successorsMarked bool
 
 	keys []*clusterpb.Key
 
@@ -141,7 +143,7 @@ func findNamespace(sorted []*clusterpb.Namespace, id uint64) (int, bool) {
 func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 	delta := &clusterpb.Delta{
 		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch,
-		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch,
+		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch, SuccessorsMarked: m.successorsMarked,
 	}
 	for _, node := range m.nodes {
 		if epoch == 0 || node.Epoch > epoch {
