@@ -10,7 +10,7 @@ import (
 )
 
 // checkDate puts its version in place of a date whose look-up could be misled by versions of format 2.10. Any other ref stays
-// as it is, since an idempotency key compares it.
+// as it is.
 func (g *Gateway) checkDate(ctx context.Context, ns *clusterpb.Namespace, ref *string) error {
 	if *ref == "" || !names.IsMoving(*ref) {
 		return nil
@@ -27,14 +27,17 @@ func (g *Gateway) checkDate(ctx context.Context, ns *clusterpb.Namespace, ref *s
 	return err
 }
 
-// unbindSource spares many changes from one date a check each.
-func (p *Publish) unbindSource(ref *string) error {
+// unbindSource spares many changes from one date a check each. An idempotency key compares the date itself, since
+// it may be doubtful for one attempt and not for another.
+func (p *Publish) unbindSource(added *pb.Change, ref *string) error {
 	if given := *ref; given != p.lastSource.given {
 		if _, err := p.g.unbind(p.ctx, p.ns, ref); err != nil {
 			return err
 		}
 		p.lastSource.given, p.lastSource.logged = given, *ref
 	}
-	*ref = p.lastSource.logged
+	if *ref = p.lastSource.logged; *ref != p.lastSource.given && names.IsMoving(p.lastSource.given) {
+		added.DatedRef = p.lastSource.given
+	}
 	return nil
 }

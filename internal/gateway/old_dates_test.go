@@ -59,3 +59,29 @@ func TestADateAmongOldVersionsWhoseClockWentBackNamesOneVersionForEveryUse(t *te
 		wantListed("", 4)
 	}
 }
+
+// Whether a date is doubtful changes with an upgrade, and when the version that made it so expires.
+func TestAKeyedWriteFromADateIsARepeatWhetherOrNotTheDateWasDoubtfulBefore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, time.Minute)
+	for i, unixMs := range []int64{1000, 2000, 7_203_000, 4000, 6000} {
+		r.commitAsOldBuild(string(rune('1'+i)), unixMs)
+	}
+	const date = "1970-01-01T00:00:05Z"
+	for key, change := range map[string]*varvepb.Change{
+		"copy":    {Path: "copied", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "1", FromRef: date}}},
+		"restore": {Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: date}}},
+	} {
+		options := &varvepb.CommitOptions{IdempotencyKey: key}
+		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, UnknownSize)
+		must(t, err)
+		p.lastSource.given, p.lastSource.logged = date, date // As an older gateway did, it gives the log the date.
+		must(t, p.Add(change.CloneVT(), nil))
+		first, err := p.Commit(options)
+		p.Close()
+		must(t, err)
+		if again, err := r.publish(Destination{}, options, &pb.Change{Change: change}, nil); err != nil || !again.Replayed || again.Version != first.Version {
+			t.Errorf("the %s made version %d, and its repeat gives %v (%v)", key, first.Version, again, err)
+		}
+	}
+}

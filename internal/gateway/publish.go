@@ -144,9 +144,9 @@ func (p *Publish) Add(change *varvepb.Change, content Content) error {
 // may be filled in until the next call, since it tells of the content.
 func (p *Publish) AddLogged(added *pb.Change, content Content) (err error) {
 	if from := added.GetChange().GetCopy(); from != nil {
-		err = p.unbindSource(&from.FromRef)
+		err = p.unbindSource(added, &from.FromRef)
 	} else if from := added.GetChange().GetRestore(); from != nil {
-		err = p.unbindSource(&from.FromRef)
+		err = p.unbindSource(added, &from.FromRef)
 	}
 	if err != nil {
 		return err

@@ -1760,8 +1760,10 @@ type Change struct {
 	Completes bool `protobuf:"varint,110,opt,name=completes,proto3" json:"completes,omitempty"`
 	// Only in ListReferences, for a copy from a numbered version: also what its source has in every later one, up to this.
 	ThroughVersion uint64 `protobuf:"varint,355,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The source as it was asked for, if the gateway has put a version in place of its date. Fingerprints go by this.
+	DatedRef      string `protobuf:"bytes,466,opt,name=dated_ref,json=datedRef,proto3" json:"dated_ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -1848,6 +1850,13 @@ func (x *Change) GetThroughVersion() uint64 {
 		return x.ThroughVersion
 	}
 	return 0
+}
+
+func (x *Change) GetDatedRef() string {
+	if x != nil {
+		return x.DatedRef
+	}
+	return ""
 }
 
 type Settle struct {
@@ -5680,7 +5689,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aRelieve\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"=\n" +
 	"\aChecked\x122\n" +
-	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xae\x02\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xcc\x02\n" +
 	"\x06Change\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12*\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x0e\n" +
@@ -5689,7 +5698,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05reuse\x18\x0e \x01(\x0e2\x16.varve.namespace.ReuseR\x05reuse\x12\x17\n" +
 	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\x12\x1c\n" +
 	"\tcompletes\x18n \x01(\bR\tcompletes\x12(\n" +
-	"\x0fthrough_version\x18\xe3\x02 \x01(\x04R\x0ethroughVersion\"\b\n" +
+	"\x0fthrough_version\x18\xe3\x02 \x01(\x04R\x0ethroughVersion\x12\x1c\n" +
+	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\b\n" +
 	"\x06Settle\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

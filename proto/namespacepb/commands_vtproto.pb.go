@@ -763,6 +763,7 @@ func (m *Change) CloneVT() *Change {
 	r.IfEtag = m.IfEtag
 	r.Completes = m.Completes
 	r.ThroughVersion = m.ThroughVersion
+	r.DatedRef = m.DatedRef
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
 			r.Change = vtpb.CloneVT()
@@ -4175,6 +4176,15 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DatedRef) > 0 {
+		i -= len(m.DatedRef)
+		copy(dAtA[i:], m.DatedRef)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DatedRef)))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ThroughVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughVersion))
@@ -9269,6 +9279,10 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.ThroughVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThroughVersion))
+	}
+	l = len(m.DatedRef)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15051,6 +15065,38 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 466:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedRef", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DatedRef = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2373,6 +2373,7 @@ type Waiter struct {
 	// As it was asked for, which is what fingerprints go by.
 	Change        *varvepb.Change `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
 	Call          []byte          `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	DatedRef      string          `protobuf:"bytes,466,opt,name=dated_ref,json=datedRef,proto3" json:"dated_ref,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2426,6 +2427,13 @@ func (x *Waiter) GetCall() []byte {
 		return x.Call
 	}
 	return nil
+}
+
+func (x *Waiter) GetDatedRef() string {
+	if x != nil {
+		return x.DatedRef
+	}
+	return ""
 }
 
 // Intent is a transaction's write to a path, or without a file its deletion.
@@ -3229,11 +3237,12 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x19\n" +
 	"\bon_trial\x18x \x01(\bR\aonTrial\x12\x16\n" +
 	"\x06passed\x18y \x01(\bR\x06passed\x120\n" +
-	"\x06waiter\x18\xc3\x01 \x01(\v2\x17.varve.namespace.WaiterR\x06waiter\"u\n" +
+	"\x06waiter\x18\xc3\x01 \x01(\v2\x17.varve.namespace.WaiterR\x06waiter\"\x93\x01\n" +
 	"\x06Waiter\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +
 	"\x06change\x18\x02 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
-	"\x04call\x18\x03 \x01(\fR\x04call\"\xe9\x02\n" +
+	"\x04call\x18\x03 \x01(\fR\x04call\x12\x1c\n" +
+	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\xe9\x02\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +

@@ -724,6 +724,7 @@ func (m *Waiter) CloneVT() *Waiter {
 		return (*Waiter)(nil)
 	}
 	r := new(Waiter)
+	r.DatedRef = m.DatedRef
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.RequestId }); ok {
 			r.Request = vtpb.CloneVT()
@@ -3147,6 +3148,15 @@ func (m *Waiter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DatedRef) > 0 {
+		i -= len(m.DatedRef)
+		copy(dAtA[i:], m.DatedRef)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DatedRef)))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.Call) > 0 {
 		i -= len(m.Call)
 		copy(dAtA[i:], m.Call)
@@ -4650,6 +4660,10 @@ func (m *Waiter) SizeVT() (n int) {
 	l = len(m.Call)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.DatedRef)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10566,6 +10580,38 @@ func (m *Waiter) UnmarshalVT(dAtA []byte) error {
 			if m.Call == nil {
 				m.Call = []byte{}
 			}
+			iNdEx = postIndex
+		case 466:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedRef", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DatedRef = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
@@ -93,9 +94,9 @@ func describeChange(c *pb.Change) []byte {
 	case from.GetMove():
 		add("move", from.From)
 	case from != nil:
-		add("copy", from.From, from.FromRef)
+		add("copy", from.From, cmp.Or(c.DatedRef, from.FromRef))
 	case change.GetRestore() != nil:
-		add("restore", change.GetRestore().FromRef)
+		add("restore", cmp.Or(c.DatedRef, change.GetRestore().FromRef))
 	default:
 		add("delete")
 	}

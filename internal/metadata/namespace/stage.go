@@ -77,7 +77,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		s.hold(lease, commit)
 		s.addJobs(lease, jobs)
 		if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && commit.Awaited {
-			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, Call: call.name})
+			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, DatedRef: commit.Changes[0].DatedRef, Call: call.name})
 		}
 		p.markConditions(commit.Changes)
 		err = s.intend(lease, p)

@@ -35,7 +35,7 @@ func (s step) endPiece(lease *pb.Lease, job *pb.Job, trial bool, err error) {
 			s.fail(lease, err)
 		}
 	default:
-		asked := []*pb.Change{{Change: waiter.Change}}
+		asked := []*pb.Change{{Change: waiter.Change, DatedRef: waiter.DatedRef}}
 		s.claim(lease, asked[0])
 		addRemovals(t, asked)
 		s.recordCall(newCall(waiter.Call, addChanges(nil, asked), nil), 0)
