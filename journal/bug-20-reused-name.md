@@ -41,8 +41,13 @@ So that the last replica of a cluster can still be exported, the refusal names t
 **The fix.** The predecessor's tombstone shows which buckets these are (`Map.IsOldSuccessor`). They now give bound IDs. A read or copy by a bare ID that would find an object gets `InvalidArgument`, which names the bound one, and such a deletion is refused.
 Every bucket takes its own bound IDs. `TestASuccessorFromAnOlderBuildServesNoVersionIDOfItsPredecessor` reads and deletes the wrong object without it.
 
-**The cost.** The bare IDs that such a bucket has given itself stop working, and whoever has stored them must add `_id` and the namespace's ID. No other bucket is touched, and no format.
+**The cost.** The bare IDs that such a bucket has given itself stop working, and whoever has stored them must add `_id` and the namespace's ID. No other bucket is touched, but see below.
 Each S3 request that gives or takes a version ID looks through the map's namespaces once.
 
-**What is left** (`old-successor`). A cluster that has had 15,000 namespaces archives its oldest tombstones, and the bucket then looks like a name's first owner. To refuse bare IDs in every unmarked bucket of such a cluster would void those of all first owners.
-A new entry in the root's log could mark these buckets for good, from the map and the archive. It changes the format, and was not tried. `TestASuccessorFromAnOlderBuildIsKnownUntilItsPredecessorIsArchived` shows the gap as an expected failure.
+**Once tombstones are archived.** A cluster that has had 15,000 namespaces archives its oldest tombstones, and the bucket then looked like a name's first owner again. Now the entry that begins the archive first marks these buckets for good, and the map notes that it has.
+If an older build began the archive, the map cannot rule out any unmarked bucket, so all of them count as successors. `TestASuccessorFromAnOlderBuildIsStillKnownOnceItsPredecessorIsArchived` replaces the test that was expected to fail, and has both cases.
+
+That costs first owners their bare IDs, but only in a cluster that passed 15,000 namespaces under format 2.10 or 3.10. A marked bucket answers a bare ID as any successor does, with `NoSuchVersion`.
+Format: `CreateNamespace.mark_old_successors` and `Delta.successors_marked` are new. Entries without the first leave the rows that they did.
+
+**Attacked** with real folders of 2.10, and of 2.10 and then 3.10. First owners from every build kept their IDs, for reads and copies. The old successor refused bare ones in reads, copies and `DeleteObjects`.

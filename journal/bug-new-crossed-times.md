@@ -36,5 +36,13 @@ Every other date goes to the log as it was written, so idempotency keys compare 
 In `wrong_clock_test.go`, the case that was expected to fail, random clocks against a plain search, and the reading in pieces.
 
 **Cost.** One more fresh query for each request with a date. After a restart or an election, the first date among old versions waits until two replicas have read their times, at about 300,000 a second, and is `unavailable` meanwhile if that takes over 5 s.
-So it is for a date from before the first setback of a newer namespace, which looks the same. A keyed write from a doubtful date can be told that its key had other contents, if it is repeated after an upgrade or once the versions that made the doubt have expired. It is not applied again.
-No entry or row changes. The query `CheckDate` is new.
+So it is for a date from before the first setback of a newer namespace, which looks the same.
+The query `CheckDate` is new.
+
+**Attacked** with real folders of 2.10, and of 2.10 and then 3.10: over 20,000 versions from 32 writers, 89 of them crossed. Of 239 dates, chosen to include those, the older builds got about 60 wrong.
+This one got none wrong and refused none: just started, under load, and with its leader killed. Three things broke, and are fixed.
+
+- A keyed copy or rollback from a doubtful date, repeated after the upgrade, was told that its key had other contents and to use a new one. The key compared the version that was put in the date's place. Now the entry has the date too, and the key compares that.
+  Format: `Change.dated_ref` and `Waiter.dated_ref` are new, and entries without them apply as they did. `TestAKeyedWriteFromADateIsARepeatWhetherOrNotTheDateWasDoubtfulBefore`.
+- Every check read again each stretch that had times on both sides of the date, so all of them if a clock was often wrong. Now it reads two at most. `TestADateReadsFewOldVersionsAgain…`.
+- A check that was overtaken by an expiry and another check went by times that lacked the expired versions, so that healthy replicas could differ. Now it reads them anew. `TestACheckOfADateIsNotMisled…`.

@@ -34,11 +34,15 @@ func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found
 		return 0, nil
 	}
 	stretches, err := o.readUpTo(versions, first, last)
+	// The version is in the last stretch that has such a time. Of the others, only one that has partly expired need be read.
+	for len(stretches) > 0 && stretches[len(stretches)-1].earliestMs > unixMs {
+		stretches = stretches[:len(stretches)-1]
+	}
 	passed := false
-	for _, s := range stretches {
+	for i, s := range stretches {
 		switch {
 		case s.last < first:
-		case s.earliestMs > unixMs:
+		case s.latestMs > unixMs && s.first >= first && i < len(stretches)-1:
 			passed = true
 		case s.latestMs > unixMs:
 			for version := max(s.first, first); version <= s.last; version++ {
@@ -75,9 +79,10 @@ func lastUnnoted(versions *versionReader, h *pb.Header, from uint64) uint64 {
 func (o *OldTimes) readUpTo(versions *versionReader, first, last uint64) ([]stretch, error) {
 	var stretches []stretch
 	known := o.known.Load()
-	if known != nil {
+	// What is kept has no gap. It may have been begun for a later query than this, by which more versions had expired.
+	if known != nil && (*known)[0].first <= first && first <= (*known)[len(*known)-1].last+1 {
 		stretches = slices.Clip(*known)
-		first = max(first, stretches[len(stretches)-1].last+1)
+		first = stretches[len(stretches)-1].last + 1
 	}
 	if first > last {
 		return stretches, nil

@@ -1,0 +1,56 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+func checkDateIn(rows *tables.Reader, kept *OldTimes, unixMs int64) *pb.Answer {
+	return AnswerWith(rows, &pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: unixMs}}}, 0, kept)
+}
+
+func TestADateReadsFewOldVersionsAgainThoughEveryStretchHasAWrongTime(t *testing.T) {
+	b, kept := newRig(t), &OldTimes{}
+	times := make([]int64, 12*stretchVersions)
+	for i := range times {
+		if times[i] = int64(1000 + i); i%stretchVersions == 5 {
+			times[i] = 7_200_000
+		}
+	}
+	b.commitAtTimes(false, times...)
+	b.wantChecked(kept, 7_200_000, uint64(len(times)))
+	work := func(version uint64) int {
+		rows := b.db.View(b.group)
+		defer rows.Close()
+		if answer := checkDateIn(rows, kept, times[version-1]); answer.DatedVersion != version {
+			t.Fatalf("the time of version %d gives %v", version, answer)
+		}
+		return rows.Work()
+	}
+	if early, late := work(100), work(uint64(len(times))); late > 2*early {
+		t.Errorf("a date in the last stretch takes %d work, and one in the first %d", late, early)
+	}
+}
+
+// Two replicas' answers are compared, and each may have begun to read for a query that came after this one.
+func TestACheckOfADateIsNotMisledByTimesThatWereReadAfterAnExpiry(t *testing.T) {
+	for _, readBefore := range []bool{false, true} {
+		b, kept := newRig(t), &OldTimes{}
+		b.commitAtTimes(false, 1000)
+		if readBefore {
+			b.wantChecked(kept, 1000, 1)
+		}
+		b.commitAtTimes(false, 2000, 7_203_000, 4000, 5000, 6000)
+		earlier := b.db.View(b.group)
+		defer earlier.Close()
+		b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(2))}}})
+		b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+		b.wantChecked(kept, 5500, 5)
+		if answer := checkDateIn(earlier, kept, 4500); answer.DatedVersion != 4 {
+			t.Errorf("the check gives %v, where another replica's gives version 4", answer)
+		}
+	}
+}
