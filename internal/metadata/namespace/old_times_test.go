@@ -54,3 +54,21 @@ func TestACheckOfADateIsNotMisledByTimesThatWereReadAfterAnExpiry(t *testing.T) 
 		}
 	}
 }
+
+func TestTheKeyOfATransactionComparesTheDateOfALargeRollback(t *testing.T) {
+	overLargeFolder(t, lastFile, func(b *rig, ref string) {
+		const date = "2100-01-01~1"
+		rollBack := func(ref, from, dated string) *pb.Result {
+			restore := &varvepb.Change{Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: from}}}
+			write := b.awaitedWrite(ref, &pb.Change{Change: restore, DatedRef: dated})
+			b.wantInProgress(b.apply(write))
+			b.wantVersion(b.outcome(write), 0)
+			commit := b.committing(ref)
+			commit.GetCommitTransaction().Options = &varvepb.CommitOptions{IdempotencyKey: "back"}
+			return b.outcome(commit)
+		}
+		again := b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{LifeMs: 3600_000}}}).Outcome.Transaction
+		b.wantVersion(rollBack(ref, date, ""), 2)
+		b.wantVersion(rollBack(again, "v1~1", date), 2)
+	})
+}
