@@ -158,8 +158,10 @@ type Entry struct {
 	NotesSetbacks bool `protobuf:"varint,335,opt,name=notes_setbacks,json=notesSetbacks,proto3" json:"notes_setbacks,omitempty"`
 	// Staging room is shared out among keys, and the spare of gateways gives way to an upload that needs it. Entries of format 3.10 and before lack this.
 	SharesStaging bool `protobuf:"varint,390,opt,name=shares_staging,json=sharesStaging,proto3" json:"shares_staging,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The files that it writes and ends count in the header's `deletion_bytes`. Entries of format 3.10 and before lack this.
+	CountsDeletion bool `protobuf:"varint,450,opt,name=counts_deletion,json=countsDeletion,proto3" json:"counts_deletion,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -265,6 +267,13 @@ func (x *Entry) GetNotesSetbacks() bool {
 func (x *Entry) GetSharesStaging() bool {
 	if x != nil {
 		return x.SharesStaging
+	}
+	return false
+}
+
+func (x *Entry) GetCountsDeletion() bool {
+	if x != nil {
+		return x.CountsDeletion
 	}
 	return false
 }
@@ -1769,8 +1778,10 @@ type Change struct {
 	Completes bool `protobuf:"varint,110,opt,name=completes,proto3" json:"completes,omitempty"`
 	// Only in ListReferences, for a copy from a numbered version: also what its source has in every later one, up to this.
 	ThroughVersion uint64 `protobuf:"varint,355,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The source as it was asked for, if the gateway has put a version in place of its date. Fingerprints go by this.
+	DatedRef      string `protobuf:"bytes,466,opt,name=dated_ref,json=datedRef,proto3" json:"dated_ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -1857,6 +1868,13 @@ func (x *Change) GetThroughVersion() uint64 {
 		return x.ThroughVersion
 	}
 	return 0
+}
+
+func (x *Change) GetDatedRef() string {
+	if x != nil {
+		return x.DatedRef
+	}
+	return ""
 }
 
 type Settle struct {
@@ -5587,7 +5605,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xde\x02\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\x88\x03\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5600,7 +5618,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0erecheck_raises\x18\xd6\x02 \x01(\bR\rrecheckRaises\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +
 	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\x12&\n" +
-	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\"\xda\v\n" +
+	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12(\n" +
+	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\"\xda\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5708,7 +5727,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aRelieve\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"=\n" +
 	"\aChecked\x122\n" +
-	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xae\x02\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xcc\x02\n" +
 	"\x06Change\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12*\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x0e\n" +
@@ -5717,7 +5736,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05reuse\x18\x0e \x01(\x0e2\x16.varve.namespace.ReuseR\x05reuse\x12\x17\n" +
 	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\x12\x1c\n" +
 	"\tcompletes\x18n \x01(\bR\tcompletes\x12(\n" +
-	"\x0fthrough_version\x18\xe3\x02 \x01(\x04R\x0ethroughVersion\"\b\n" +
+	"\x0fthrough_version\x18\xe3\x02 \x01(\x04R\x0ethroughVersion\x12\x1c\n" +
+	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\b\n" +
 	"\x06Settle\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +

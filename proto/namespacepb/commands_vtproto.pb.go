@@ -37,6 +37,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Halvings = m.Halvings
 	r.NotesSetbacks = m.NotesSetbacks
 	r.SharesStaging = m.SharesStaging
+	r.CountsDeletion = m.CountsDeletion
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -770,6 +771,7 @@ func (m *Change) CloneVT() *Change {
 	r.IfEtag = m.IfEtag
 	r.Completes = m.Completes
 	r.ThroughVersion = m.ThroughVersion
+	r.DatedRef = m.DatedRef
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
 			r.Change = vtpb.CloneVT()
@@ -2364,6 +2366,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CountsDeletion {
+		i--
+		if m.CountsDeletion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.SharesStaging {
 		i--
@@ -4208,6 +4222,15 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DatedRef) > 0 {
+		i -= len(m.DatedRef)
+		copy(dAtA[i:], m.DatedRef)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DatedRef)))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ThroughVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughVersion))
@@ -8514,6 +8537,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.SharesStaging {
 		n += 3
 	}
+	if m.CountsDeletion {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9332,6 +9358,10 @@ func (m *Change) SizeVT() (n int) {
 	}
 	if m.ThroughVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThroughVersion))
+	}
+	l = len(m.DatedRef)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11309,6 +11339,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SharesStaging = bool(v != 0)
+		case 450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsDeletion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsDeletion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15164,6 +15214,38 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 466:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedRef", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DatedRef = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
