@@ -150,7 +150,7 @@ func (h *Host) noteEnd() {
 }
 
 func (h *Host) writeEnd() error {
-	c := h.config
+	c := &h.config
 	if !c.Heal {
 		return nil
 	}

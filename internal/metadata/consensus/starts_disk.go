@@ -27,7 +27,7 @@ const (
 
 var errStartsChecksum = errors.New("it fails its checksum")
 
-func (c Config) startsPath(number uint64) string {
+func (c *Config) startsPath(number uint64) string {
 	return fmt.Sprint(c.Dir, startsSuffix, "-", number%2)
 }
 
@@ -91,7 +91,7 @@ func readStarts(c Config, path string) (saved *consensuspb.Starts, number uint64
 
 // saveStarts writes the starts if they have changed, and has the loop hear the batches that were held for that.
 func (h *Host) saveStarts() {
-	c, s := h.config, &h.starts
+	c, s := &h.config, &h.starts
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	if s.unread || !s.unsaved.Swap(false) {
@@ -126,7 +126,7 @@ func (h *Host) saveStarts() {
 }
 
 func (h *Host) writeNextStarts(saved *consensuspb.Starts) error {
-	c, s := h.config, &h.starts
+	c, s := &h.config, &h.starts
 	body, err := saved.MarshalVT()
 	if err != nil {
 		return err
