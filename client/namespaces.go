@@ -247,7 +247,13 @@ func encodeMs(d time.Duration) uint64 {
 	return (uint64(d) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond)
 }
 
-func decodeMs(ms uint64) time.Duration { return time.Duration(ms) * time.Millisecond }
+// decodeMs gives the longest Duration for any time that is longer still, which is about 292 years.
+func decodeMs(ms uint64) time.Duration {
+	if ms > math.MaxInt64/uint64(time.Millisecond) {
+		return math.MaxInt64
+	}
+	return time.Duration(ms) * time.Millisecond
+}
 
 func decodeNamespace(ns *varvepb.Namespace) Namespace {
 	s := ns.GetSettings()

@@ -14,6 +14,8 @@ const (
 	minBlockBytes      = 4 << 10
 	minStagedBytes     = 1 << 20
 	defaultStagedBytes = 16 << 30
+	// longestComparedMs is about 292 years. The Go client cannot tell longer times apart, so it could never name one.
+	longestComparedMs = (1<<63 - 1) / 1_000_000
 )
 
 func usualCopies() *block.Scheme { return &block.Scheme{Data: 1, Parity: 2} }
@@ -103,8 +105,8 @@ func CheckProtection(s *varvepb.Settings, protection string) error {
 
 // configure changes the settings. Blocks that are already stored are never made weaker.
 func (s step) configure(change, ifRetention *varvepb.Settings) *pb.Result {
-	if now := s.header.Settings; ifRetention != nil &&
-		(now.GetKeepVersions() != ifRetention.GetKeepVersions() || now.GetKeepForMs() != ifRetention.GetKeepForMs()) {
+	if now := s.header.Settings; ifRetention != nil && (now.GetKeepVersions() != ifRetention.GetKeepVersions() ||
+		min(now.GetKeepForMs(), longestComparedMs) != min(ifRetention.GetKeepForMs(), longestComparedMs)) {
 		return failed(errs.New(errs.Conflict, "somebody has changed the namespace's retention meanwhile; no setting was changed"))
 	}
 	settings := overlay(s.header.Settings, change)
