@@ -13,5 +13,9 @@
 Twelve readers beside one writer met that 4 times in about 1,800 reads of `filecache::` with `check_files` or a short expiry. It came with [the fix for old copies](bug-new-cache-old-copy.md). It now checks that the file is its own, and else reads again.
 `test_an_overtaken_download_does_not_take_the_next_one_s_beginning_for_its_own` failed without that.
 
+**A file that changes during its download.** With `check_files`, a slow download put its old bytes over the copy of a reader who had come later, and they passed for the new file from then on.
+And if the file changed during each of 20 downloads, `open`, and with it now `open_files`, ended in a `TypeError`. A download now becomes the copy only if the path's etag is what it was before.
+If not it is repeated twice, and then serves its own reader alone. That costs two more requests for each miss. The three `…checking_cache…` tests of `test_partials.py` show it; the first two failed without the fix.
+
 **Cost.** An expired copy is downloaded again even if the file is the same. With `check_files`, `open_files` downloads one file after another.
 The first part needs an fsspec that has `_get_cached_file_before_open`, as the tested one does.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -29,6 +30,9 @@ func partialName(name string) string {
 func isPartial(base string) bool {
 	return strings.HasPrefix(base, partialPrefix) && strings.HasSuffix(base, partialSuffix)
 }
+
+// comesLast reports whether a file is named like a partial one. The download of another would take it for its own.
+func comesLast(name string) bool { return isPartial(path.Base(name)) }
 
 // maxLinkBytes is Linux's limit on what a link says.
 const maxLinkBytes = 4095
@@ -138,7 +142,9 @@ func (f fetcher) compare(ctx context.Context, remote client.File, want attribute
 		return d, false
 	}
 	blocks, err := source.BlocksLike(ctx, remote.Blocks)
-	if there = err == nil && sameBlocks(blocks, remote.Blocks); there && has.kind == want.kind {
+	// Another download may have replaced it meanwhile, whose file must not get this one's mode and time.
+	now, nowErr := f.root.Lstat(name)
+	if there = errors.Join(err, nowErr) == nil && os.SameFile(info, now) && sameBlocks(blocks, remote.Blocks); there && has.kind == want.kind {
 		d.Kind = ""
 	}
 	return d, there
@@ -187,7 +193,11 @@ func (f fetcher) makeFile(ctx context.Context, file client.Address, stat client.
 	}
 	// The lock lasts until the file has its name.
 	defer out.Close()
-	if err = f.complete(ctx, file, stat, out); err == nil {
+	err = f.complete(ctx, file, stat, out)
+	if partial == partialName(name) && !hasName(out, f.root, partial) { // Another download may have begun under that name since.
+		return cmp.Or(err, invalid("%s was removed while it was being written", inFolder(f.root.Name(), partial)))
+	}
+	if err == nil {
 		err = want.applyTo(f.root, partial)
 	}
 	if err == nil {
@@ -204,12 +214,16 @@ func sameBlocks(a, b []client.Block) bool {
 }
 
 // openPartial takes up what an earlier download left, unless another process is at work on it.
+// A file that is itself named like a partial one takes up nothing, which could be another such file.
 func openPartial(root *os.Root, name string) (*os.File, string, error) {
 	partial := partialName(name)
-	if info, err := root.Lstat(partial); err != nil || info.Mode().IsRegular() {
+	if info, err := root.Lstat(partial); !isPartial(name) && (err != nil || info.Mode().IsRegular()) {
 		out, err := root.OpenFile(partial, os.O_RDWR|os.O_CREATE, 0o666)
 		if err == nil && syscall.Flock(int(out.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil && hasName(out, root, partial) {
-			return out, partial, nil
+			if !hasOtherNames(out) {
+				return out, partial, nil
+			}
+			_ = root.Remove(partial)
 		}
 		_ = out.Close()
 	}
@@ -223,6 +237,12 @@ func hasName(file *os.File, root *os.Root, name string) bool {
 	opened, openedErr := file.Stat()
 	named, namedErr := root.Lstat(name)
 	return errors.Join(openedErr, namedErr) == nil && os.SameFile(opened, named)
+}
+
+// hasOtherNames finds a file that may be whole and in use elsewhere, as after `cp -al`.
+func hasOtherNames(file *os.File) bool {
+	var status syscall.Stat_t
+	return syscall.Fstat(int(file.Fd()), &status) == nil && status.Nlink > 1
 }
 
 func (f fetcher) complete(ctx context.Context, file client.Address, stat client.Stat, out *os.File) error {

@@ -92,9 +92,20 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 
 func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted map[string]client.Address, t tally) error {
 	var lost casualties
+	err := s.fetchSome(ctx, f, wanted, false, &lost)
+	if err == nil {
+		err = s.fetchSome(ctx, f, wanted, true, &lost)
+	}
+	return lost.err(t, err)
+}
+
+func (s *syncer) fetchSome(ctx context.Context, f fetcher, wanted map[string]client.Address, last bool, lost *casualties) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFiles)
 	for _, local := range slices.Sorted(maps.Keys(wanted)) {
+		if comesLast(local) != last {
+			continue
+		}
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return interrupted(ctx)
@@ -106,11 +117,19 @@ func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted map[string]clie
 			return lost.absorb(wanted[local], err)
 		})
 	}
-	return lost.err(t, group.Wait())
+	return group.Wait()
 }
 
 // deleteUnwanted follows no link, and leaves what is not selected. A folder goes with its last file.
+// One that is to become a file also loses what an earlier try may have left: partial files and empty folders.
 func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, wanted map[string]client.Address) error {
+	var inTheWay []string
+	defer func() {
+		for _, name := range slices.Backward(inTheWay) {
+			_ = root.Remove(name) // A folder that stays is reported by the download.
+		}
+	}()
+	var becomesFile string
 	return walkFolder(root.Name(), "", func(within string, entry fs.DirEntry, err error) error {
 		_, isWanted := wanted[within]
 		switch {
@@ -120,7 +139,15 @@ func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, wanted map[s
 			return err
 		case entry.IsDir() && matchesAny(s.exclude, within):
 			return filepath.SkipDir
-		case entry.IsDir() || isWanted || isPartial(entry.Name()) || !s.takes(within):
+		case entry.IsDir() || isPartial(entry.Name()):
+			if entry.IsDir() && isWanted {
+				becomesFile = within + "/"
+			}
+			if becomesFile != "" && strings.HasPrefix(within+"/", becomesFile) && !s.dryRun {
+				inTheWay = append(inTheWay, within)
+			}
+			return nil
+		case isWanted || !s.takes(within):
 			return nil
 		}
 		info, err := entry.Info()

@@ -62,11 +62,18 @@ func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, c
 	visit func(ctx context.Context, file client.Address, local string) error,
 ) (tally, error) {
 	t := tally{Transaction: transactionOf(ctx, c, folder)}
+	var last []func(context.Context) error
+	outer := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(1 + parallelFiles)
 	files := layout{place: func(path, local string) {
 		file := folder.Pin(t.Version).WithPath(path)
-		group.Go(func() error { return visit(ctx, file, strings.TrimPrefix(local, folder.Path)) })
+		run := func(ctx context.Context) error { return visit(ctx, file, strings.TrimPrefix(local, folder.Path)) }
+		if comesLast(local) {
+			last = append(last, run)
+		} else {
+			group.Go(func() error { return run(ctx) })
+		}
 	}}
 	group.Go(func() error {
 		for page, err := range c.Pages(ctx, folder, client.ListOptions{Recursive: true, Limit: pageFiles}) {
@@ -94,6 +101,11 @@ func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, c
 	})
 	if err := group.Wait(); err != nil {
 		return t, err
+	}
+	for _, run := range last {
+		if err := run(outer); err != nil {
+			return t, err
+		}
 	}
 	if t.Files == 0 && chosen.checkUnused() != nil {
 		return t, errs.New(errs.NotFound, "no file under %s is chosen by --include and --exclude", folder)

@@ -113,6 +113,10 @@ class _Looks:
     copies: set[str] = field(default_factory=set)
     #: Those that it had to fetch, with the count of writes before that.
     fetched: dict[str, int] = field(default_factory=dict)
+    #: For a cache that checks its files: whether the path still has the file that it had before the download.
+    unchanged: dict[str, Callable[[], bool]] = field(default_factory=dict)
+    #: Whether to fetch a file again if it has not. What is set aside does not outlast the call, as `open_local` needs.
+    patient: bool = False
     last_missed: bool = False
     #: Downloads that were overtaken, by the copy that they were to be. All the call's attempts may read them, and nobody else.
     aside: dict[str, str] = field(default_factory=dict)
@@ -124,9 +128,13 @@ class _Looks:
         return isinstance(error, TypeError) and self.last_missed
 
     def place(self, copy: str, download: str) -> None:
+        # Or it would pass for the newer file that another reader has noted, and this reader would never be done.
+        current = copy not in self.unchanged or self.unchanged[copy]()
+        if not current and self.patient:
+            return remove(download)
         with suppress(FileNotFoundError):
             ours = os.stat(download)
-            if not _bring(download, copy, self.fetched[copy]):
+            if not (current and _bring(download, copy, self.fetched[copy])):
                 remove(copy)  # It may be one that has expired.
                 if os.path.samestat(ours, os.stat(download)):  # If it has gone, the next download may have its name.
                     os.replace(download, aside := name_beside(copy))
@@ -157,6 +165,12 @@ def written_in_transaction(cache: Any, path: str) -> Any:
     return None
 
 
+def _key_of(cache: Any, path: str) -> Any:
+    with suppress(FileNotFoundError):
+        return cache.fs.ukey(path)
+    return None
+
+
 def _noting(look: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
     @wraps(look)
     def check_file(cache: Any, path: str) -> Any:
@@ -173,6 +187,9 @@ def _noting(look: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
                 looks.fetched.setdefault(copy, count_writes(copy))
                 if not isinstance(cache, SimpleCacheFileSystem):
                     remove(copy)  # It would pass for the new one, which `filecache::` notes before it has it.
+                if cache.check_files and copy not in looks.unchanged:
+                    key = _key_of(cache, path)
+                    looks.unchanged[copy] = lambda: bool(_key_of(cache, path) == key)
         return found
 
     return check_file
@@ -196,7 +213,7 @@ def repeating(read: Callable[..., Any]) -> Callable[..., Any]:
 def _repeat(cache: Any, read: Callable[[], Any], aside: dict[str, str]) -> Any:
     outer = getattr(_thread, "looks", None)
     for left in reversed(range(_ATTEMPTS)):
-        looks = _thread.looks = _Looks(aside=aside)
+        looks = _thread.looks = _Looks(aside=aside, patient=left >= _ATTEMPTS - 2)
         try:
             result = read()
             # `cat_ranges` returns its errors.

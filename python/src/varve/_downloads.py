@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ._session import Session
 from ._sources import CHUNK_BYTES
-from ._trees import apply_attributes, entered, is_link, partial_name
+from ._trees import apply_attributes, entered, is_link, is_partial, partial_name
 from .address import Address
 from .errors import Conflict, Damaged, Invalid
 from .reader import Download, Found, look_up
@@ -41,7 +41,14 @@ class Wanted:
 
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int, changing: bool = False) -> None:
     transfer = Transfer(session, sum(file.size for file in files), progress, workers)
-    saver, plain = _Saver(session, transfer.count, changing), [file for file in files if not is_link(file.metadata or {})]
+    saver = _Saver(session, transfer.count, changing)
+    # One that is named like a partial file comes last, since the download of another would take it for its own.
+    for last in (False, True):
+        _save_all(transfer, saver, [file for file in files if is_partial(file.local) == last])
+
+
+def _save_all(transfer: Transfer, saver: "_Saver", files: Sequence[Wanted]) -> None:
+    plain = [file for file in files if not is_link(file.metadata or {})]
     transfer.run([partial(saver.save, file) for file in plain if file.size <= SHARE_BYTES])
     large = [file for file in plain if file.size > SHARE_BYTES]
     for first in range(0, len(large), _LARGE_AT_ONCE):
@@ -105,7 +112,10 @@ class _Saver:
                 # Some file systems report a failed write only on closing. A second handle hears of it, and keeps the lock.
                 os.close(os.dup(fd))
                 _finish(fd, file)
-                if file.place is None:
+                if _has_lost_name(fd, folder, name, file.local):
+                    if file.place is None:  # A cache finds no copy, and reads again.
+                        raise Invalid(f"{file.local.parent / name} was removed while it was being written")
+                elif file.place is None:
                     os.replace(name, file.local.name, src_dir_fd=folder, dst_dir_fd=folder)
                 else:
                     file.place(str(file.local.parent / name))
@@ -180,13 +190,14 @@ def _written_up_to(fd: int, start: int, end: int) -> int:
 def _open_partial(folder: int, local: Path, keep: bool) -> Iterator[tuple[str, int]]:
     """Takes up what an earlier download left, unless another process is at work on that. With `keep` it outlasts a failure."""
     name = partial_name(local)
-    if (fd := _lock(folder, name)) is None:
+    # A file that is itself named like a partial one takes up nothing, which could be another such file.
+    if is_partial(local) or (fd := _lock(folder, name)) is None:
         name, keep = partial_name(local, os.urandom(8)), False
         fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=folder)
     try:
         yield name, fd
     except BaseException as error:
-        if not keep or isinstance(error, Damaged) or not os.fstat(fd).st_size:
+        if (not keep or isinstance(error, Damaged) or not os.fstat(fd).st_size) and not _has_lost_name(fd, folder, name, local):
             with suppress(FileNotFoundError):
                 os.unlink(name, dir_fd=folder)
         raise
@@ -202,7 +213,20 @@ def _lock(folder: int, name: str) -> int | None:
         unless_kept.callback(os.close, fd)
         fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
         # Its last writer may have renamed it just before letting go.
-        if os.path.samestat(os.fstat(fd), os.lstat(name, dir_fd=folder)):
-            unless_kept.pop_all()
-            return fd
+        if _has_name(fd, folder, name):
+            if os.fstat(fd).st_nlink <= 1:
+                unless_kept.pop_all()
+                return fd
+            os.unlink(name, dir_fd=folder)  # It may be whole and in use elsewhere, as after `cp -al`.
     return None
+
+
+def _has_lost_name(fd: int, folder: int, name: str, local: Path) -> bool:
+    """Another download may then have begun under the name that they share."""
+    return name == partial_name(local) and not _has_name(fd, folder, name)
+
+
+def _has_name(fd: int, folder: int, name: str) -> bool:
+    with suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(fd), os.lstat(name, dir_fd=folder))
+    return False

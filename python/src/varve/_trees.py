@@ -30,7 +30,7 @@ def local_files(local: Path, path: str, follow_links: bool) -> list[Put]:
                 raise OSError("it is a link to a folder, and only links to files can be followed")
             else:
                 for inner in sorted(entry.iterdir()):
-                    if not _PARTIAL.fullmatch(inner.name):
+                    if not is_partial(inner):
                         visit(inner, f"{path.rstrip('/')}/{inner.name}" if path else inner.name, follow_links)
         except OSError as error:
             unusable.append(f"\n  {entry}: {error.strerror or error}")
@@ -74,6 +74,10 @@ def apply_attributes(fd: int, metadata: Mapping[str, str]) -> None:
 def partial_name(local: Path, salt: bytes = b"") -> str:
     """Where a file grows until it is whole. Without salt it is the same each time, so that a repeat finds it."""
     return f".varve-{hashlib.sha256(os.fsencode(local.name) + salt).hexdigest()[:24]}.partial"
+
+
+def is_partial(local: Path) -> bool:
+    return bool(_PARTIAL.fullmatch(local.name))
 
 
 def check_folder(folder: Path, top: Path) -> None:

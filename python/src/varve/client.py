@@ -19,7 +19,7 @@ from ._revert import revert
 from ._same import Same, pinning, same_for
 from ._session import Message, Session
 from ._sources import prepare
-from ._trees import lay_out, local_files
+from ._trees import is_link, lay_out, local_files
 from .address import Address
 from .changes import Change, Content, Delete, Put
 from .config import Config
@@ -260,14 +260,21 @@ class Client:
         bits and links. It passes over what is there already, and a repeat goes on where it stopped."""
         with self.pinned(address) as pinned:
             at = Address.parse(pinned)
-            download(self._session, self._find(at, Path(local)), progress, workers, self._may_change(at))
+            download(
+                self._session,
+                self._find(at, Path(local), os.fspath(local).endswith(os.sep)),
+                progress,
+                workers,
+                self._may_change(at),
+            )
 
-    def _find(self, at: Address, local: Path) -> list[Wanted]:
+    def _find(self, at: Address, local: Path, slash: bool) -> list[Wanted]:
         folder, files = self._files_at(at)
         if folder is None:
-            return [
-                Wanted(at, file.size, local / Path(at.path).name if local.is_dir() else local, file.metadata) for file in files
-            ]
+            (file,) = files
+            # If a link is coming, the one there may be of an earlier download, and is not meant to be followed.
+            into = local.is_dir() and (slash or not (is_link(file.metadata) and local.is_symlink()))
+            return [Wanted(at, file.size, local / Path(at.path).name if into else local, file.metadata)]
         found = {file.path[len(folder) :]: file for file in files}
         return [
             Wanted(at.with_path(found[path].path), found[path].size, to, found[path].metadata, top=local)
