@@ -144,9 +144,11 @@ func (c *Client) UpdateNamespaceIf(ctx context.Context, name string, settings Se
 		return Namespace{}, err
 	}
 	var ns varvepb.Namespace
+	var meant uint64
 	w := write{client: c, namespace: name, advice: "it is safe to set the same values again"}
 	w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
 		ns.Reset()
+		meant = id.NamespaceId
 		in := &varvepb.UpdateNamespaceRequest{Name: name, Settings: encoded, RequestId: id, IfRetention: retention}
 		return c.call(ctx, gateway, "UpdateNamespace", in, &ns)
 	}
@@ -157,7 +159,7 @@ func (c *Client) UpdateNamespaceIf(ctx context.Context, name string, settings Se
 		return decodeNamespace(&ns), nil
 	}
 	// Settle brought the news, without a description. The update stands even if none can be had now.
-	if described, err := c.GetNamespace(ctx, name); err == nil {
+	if described, err := c.GetNamespace(ctx, name); err == nil && described.ID == meant {
 		return described, nil
 	}
 	return Namespace{Name: name, Settings: settings}, nil
