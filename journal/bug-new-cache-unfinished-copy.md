@@ -19,3 +19,9 @@ If not it is repeated twice, and then serves its own reader alone. That costs tw
 
 **Cost.** An expired copy is downloaded again even if the file is the same. With `check_files`, `open_files` downloads one file after another.
 The first part needs an fsspec that has `_get_cached_file_before_open`, as the tested one does.
+
+## Still open
+
+`fsspec.open_local` gives out a copy's name, not an open file. Removing the copy at each miss took that name away from the workers who began together on one folder, so a neighbour's copy now stays unless it has expired or
+`check_files` is set (`test_a_cache_that_has_not_heard_of_a_neighbour_s_copy_leaves_it_there` failed without that). In those two cases the name is still missing during the next download, and so is that of a download which was overtaken and set aside.
+`TestALocalNameFromACacheIsThereWhenItIsNeeded` shows it, as `open-local-name-gone`. To keep such files would fill the folder, since nothing says when a name is no longer in use.

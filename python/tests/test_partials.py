@@ -103,3 +103,12 @@ def test_a_checking_cache_gives_a_local_name_that_lasts_though_the_file_has_just
     after_first(monkeypatch, _Saver, "_fetch_whole", lambda: client.put(f"{ns}/a", b"new"))
     local = fsspec.open_local(f"filecache::varve://{ns}/a", filecache={"cache_storage": str(tmp_path), "check_files": True})
     assert Path(local).read_bytes() == b"new"
+
+
+def test_a_cache_that_has_not_heard_of_a_neighbour_s_copy_leaves_it_there(client, ns, tmp_path, monkeypatch):
+    """The neighbour may have its name from `open_local`."""
+    client.put(f"{ns}/a", b"whole")
+    first, second, seen = cache_with("filecache", tmp_path), cache_with("filecache", tmp_path), []
+    with first.open(f"{ns}/a") as file:
+        after_first(monkeypatch, type(second), "_make_local_details", lambda: seen.append(os.path.exists(file.name)))
+    assert (second.cat(f"{ns}/a"), seen) == (b"whole", [True])

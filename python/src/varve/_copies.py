@@ -185,7 +185,8 @@ def _noting(look: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
             looks.last_missed = not found
             if not found:
                 looks.fetched.setdefault(copy, count_writes(copy))
-                if not isinstance(cache, SimpleCacheFileSystem):
+                # A neighbour's copy, which nothing says is old, stays: `open_local` may have given out its name.
+                if not isinstance(cache, SimpleCacheFileSystem) and (cache.check_files or cache._metadata.check_file(path, None)):
                     remove(copy)  # It would pass for the new one, which `filecache::` notes before it has it.
                 if cache.check_files and copy not in looks.unchanged:
                     key = _key_of(cache, path)
