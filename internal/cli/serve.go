@@ -29,6 +29,7 @@ func (a *app) serveCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			a.started = true
+			a.ownAdvice = "This is about this node's directory. `varve status` shows how the cluster fares without it."
 			config.Log = a.logger(level, logJSON || a.json)
 			runtime.GOMAXPROCS(int(processors)) // 0 changes nothing.
 			if config.Beat == 0 && min(runtime.GOMAXPROCS(0), runtime.NumCPU()) == 1 {
