@@ -7,6 +7,7 @@ import functools
 import itertools
 import json
 import os
+import statistics
 import subprocess
 import sys
 import threading
@@ -522,7 +523,32 @@ class Fault:
         self.run.observe("P17", "a flood has one winner for each condition", max(winners.values(), default=1), [1], winners.most_common(1))
         self.run.observe("P55", "a flood is refused, and not left waiting", codes["lost"], [0], codes)
         self.run.observe("P55", "elections do not cascade", changes, [0, 1, 2], leaders)
-        return f"{len(outcomes) // 12} calls a second, {dict(codes)}, {changes} changes of leader"
+        return f"{len(outcomes) // 12} calls a second, {dict(codes)}, {changes} changes of leader; {self.crush(client)}"
+
+    def crush(self, client):
+        """Then they all turn to one gateway, since windows are a gateway's own, and ask more of it than it can do."""
+        gateway, leaders = self.rng.choice(self.everyone), []
+        command = [sys.executable, Path(__file__).with_name("crush.py"), json.dumps(self.run.config), "20"]
+        crowd = [subprocess.Popen([*command, f"c{next(self.run.serial)}", gateway.url], stdout=subprocess.PIPE) for _ in range(3)]
+
+        def watch():
+            for _ in tries(10, .5):
+                leaders.append((client.rpc("GetNamespace")[1] or {}).get("leader"))
+        time.sleep(10)
+        together(watch, lambda: self.run.carry_on("P55", [gateway, *self.rng.sample(self.net.rest([gateway]), 2)]))
+        calls = [call for process in crowd for call in json.loads(process.communicate()[0])]
+        codes, refusals = collections.Counter(call["code"] for call in calls), [call for call in calls if call["code"] == "overloaded"]
+        paths = max(call["paths"] for call in calls)
+        served, refused = ([call["t1"] - call["connected"] for call in calls if (call["code"], call["paths"]) == (code, paths)] for code in ("ok", "overloaded"))
+        took = f"one of {paths} paths took {statistics.median(served or [0]):.2f} s, and the quickest refusal {min(refused, default=0):.2f} s"
+        self.run.observe("P55", "more than can be served is refused as overloaded", bool(refusals), [True], [codes, took])
+        if served and refused:
+            self.run.observe("P55", "refusals come without a wait in the queue", min(refused) < statistics.median(served), [True], took)
+        self.run.observe("P55", "a flood is refused, and not left waiting", codes["lost"], [0], codes)
+        self.run.observe("P55", "elections do not cascade", len(list(itertools.groupby(filter(None, leaders)))) - 1, [0, 1, 2], leaders)
+        self.run.observe("P20", "a commit that was refused as overloaded is not applied", codes["conflict"], [0], codes)
+        self.run.observe("P81", "overload is refused with a time to retry", [call for call in refusals if not call.get("retry_after_ms")][:3], [[]], codes)
+        return f"at {gateway} {dict(codes)}, where {took}"
 
     def upload_while(self, victims, kill):
         cut, size = self.rng.choice([64, 96, 128]) * MIB, 128 * MIB + self.rng.randrange(MIB)

@@ -53,9 +53,10 @@ class Historian(CommandJob):
         date = (datetime.datetime.fromtimestamp(0, datetime.timezone.utc) + datetime.timedelta(milliseconds=moment)).isoformat(timespec="milliseconds")
         if min(times.values()) <= moment < max(times.values()) and (got := self.named(date)) is not None:
             if got > head:  # A clock that has gone back since may have dated a newer version earlier.
-                if not (newer := self.rpc("Log", ref=f"v{got}", limit=1)[1]):
+                calls, newer = self.until_answered("Log", ref=f"v{got}", limit=1)
+                if calls[-1]["code"] in NO_ANSWER:
                     return
-                times[got] = int(newer["entries"][0]["unix_ms"])
+                times |= {int(e["version"]): int(e["unix_ms"]) for e in (newer or {}).get("entries", [])}
             self.run.observe("P99", "a date names the last version by then", got, [max(v for v, t in times.items() if t <= moment)], [date, times])
 
     def revert(self):

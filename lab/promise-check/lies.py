@@ -1,5 +1,6 @@
 """The self-test: tells one lie at a time in a true record, and sees that the right check then fails."""
 import collections
+import itertools
 
 from judge import ANSWER_WITHIN, MEMORY, REFUSE_WITHIN, judge
 from model import NEVER
@@ -50,7 +51,8 @@ def about_the_cluster(rec):
         yield "P29", {"sightings": [gone]}, gone, {"got": "0" * 16}
 
 
-def about_a_namespace(rec, ns):
+def about_a_namespace(rec, ns, role):
+    """The lies that are meant for the namespace `role`, told of `ns`."""
     final = rec["final"][ns]
     ledger, head = final["ledger"], final["head"]
     writes, reads = ([row for row in rec[part] if row["ns"] == ns] for part in ("writes", "reads"))
@@ -69,15 +71,15 @@ def about_a_namespace(rec, ns):
     def made_by(cause):
         return lambda r: maker.get(r["got"][0], {}).get(cause)
     damaged, not_found = {"code": "damaged", "at": None}, {"code": "not_found", "at": None}
-    if ns == "big":
+    if role == "big":
         yield misread("P3", "get", damaged, made_by("stores_died"))
         yield misread("P7", "get", damaged, made_by("slow"))
         yield retold("P31", last(writes, lambda w: w.get("cut_short") and w["tries"]), code="ok")
         return
-    if ns == "bulk":
+    if role == "bulk":
         yield misread("P23", "list", {"got": ""}, lambda r: not r["ref"])
         return
-    if ns == "keep":  # which has the S3 door's writes
+    if role == "keep":  # which has the S3 door's writes
         yield "P68", {}, acked(lambda w: "if_object" in w), {"if_object": [1, "0" * 16]}
         promise, parts, write, lie = retold("P68", acked(lambda w: "if_object" in w), code="conflict", t0=0, t1=0)
         yield promise, parts, write, write and lie | {"if_object": [0, None]}
@@ -130,7 +132,9 @@ def about_a_namespace(rec, ns):
     yield misread("P21", "list", {"code": "garbled"})
     yield retold("P22", acked(lambda w: not w.get("conds") and "if_head" not in w and "base" not in w), code="conflict")
     yield misread("P24", "list", {"got": ""}, lambda r: r["ref"] in own)
-    yield "P25", {}, txn, {"base": 0}
+    first_put = {op[1]: v for v in sorted(maker, reverse=True) for op in maker[v]["ops"] if op[0] == "put"}
+    beaten = acked(lambda w: "base" in w and not w.get("side") and any(first_put.get(op[1], NEVER) < ledger[w["id"]] for op in w["ops"]))
+    yield "P25", {}, beaten, {"base": 0}  # which is no lie of a transaction whose paths nobody had written
     yield retold("P25", txn, code="conflict", t1=0)
     yield "P26", {}, txn, {"aborted": True}
     yield retold("P26", txn, version=head + 1)
@@ -144,17 +148,13 @@ def about_a_namespace(rec, ns):
 def self_test(rec, checks, broken):
     """Yields (promise, what, caught) for each lie, with None where this record has nothing to tell it about.
 
+    A check may have been made only in another namespace than its lie is meant for, so those that are left are tried in each.
     Then, as not caught, each of the `checks` that the run made and that no lie set off.
     For a promise that is `broken` anyway, a lie must add a breach.
     """
-    fired = set()
-    lies = [((), lie) for lie in about_the_cluster(rec)]
-    lies += [((ns,), lie) for ns in ("short", "keep", "bulk", "big") if ns in rec["final"] for lie in about_a_namespace(rec, ns)]
-    for spaces, (promise, parts, row, lie) in lies:
-        if not row:
-            yield promise, "", None
-            continue
+    fired, roles = set(), ("short", "keep", "bulk", "big")
 
+    def tell(spaces, promise, parts, row, lie):
         def failures():
             return collections.Counter(b["what"] for b in judge(rec | NOTHING | parts, spaces).breaches[promise])
         before, truth = failures() if promise in broken or not spaces else collections.Counter(), dict(row)
@@ -162,7 +162,16 @@ def self_test(rec, checks, broken):
         new = failures() - before
         row.clear()
         row.update(truth)
-        fired |= {(promise, what) for what in new}
-        yield promise, "; ".join(new) or f"{lie}"[:80], bool(new)
+        fired.update((promise, what) for what in new)
+        return promise, "; ".join(new) or f"{lie}"[:80], bool(new)
+    lies = [((), lie) for lie in about_the_cluster(rec)]
+    lies += [((ns,), lie) for ns in roles if ns in rec["final"] for lie in about_a_namespace(rec, ns, ns)]
+    for spaces, (promise, parts, row, lie) in lies:
+        yield tell(spaces, promise, parts, row, lie) if row else (promise, "", None)
+    for ns, role in itertools.product(rec["final"], roles):
+        for promise, parts, row, lie in about_a_namespace(rec, ns, role) if ns != role and checks - fired else []:
+            # Under another namespace's settings it may be no lie at all, so only a catch counts.
+            if row and promise in {p for p, _ in checks - fired} and (told := tell((ns,), promise, parts, row, lie))[2]:
+                yield told
     for promise, what in sorted(checks - fired):
         yield promise, f"no lie sets off the check that {what}", False

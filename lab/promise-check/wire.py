@@ -17,7 +17,7 @@ NO_ANSWER = DOUBT | REFUSALS | {"unsent"}  # "unsent" is no connection
 EXITS = {"failed": 1, "invalid": 2, "conflict": 3, "not_found": 4, "unknown": 6, "denied": 7, "damaged": 8} | dict.fromkeys(REFUSALS, 5)
 S3_CODES = {"InternalError": "unknown", "ObjectDamaged": "damaged", "SlowDown": "overloaded", "ServiceUnavailable": "unavailable"}
 S3_STATUSES = {400: "invalid", 403: "denied", 404: "not_found", 405: "invalid", 409: "conflict", 412: "conflict", 507: "full"}
-FLAGS = ("head", "settled", "stale_request", "in_progress")
+FLAGS = ("head", "settled", "stale_request", "in_progress", "retry_after_ms")
 
 
 @functools.cache
@@ -51,7 +51,7 @@ def call(config, url, verb, body=None, headers=None, timeout=90, with_key=True):
     """Returns the call as the record keeps it, and (headers, body) if it succeeded."""
     made, reply = {"t0": now(), "code": "unsent"}, None
     try:
-        status, got, data = send(config, url, verb, body, headers or {}, timeout, lambda: made.update(code="lost"), with_key)
+        status, got, data = send(config, url, verb, body, headers or {}, timeout, lambda: made.update(code="lost", connected=now()), with_key)
         if "xml" in got.get("Content-Type", "") and b"<Error" in data[:200]:  # S3 may also fail after a 200
             name = re.search(rb"<Code>(\w+)", data)[1].decode()
             made.update(code=S3_CODES.get(name) or S3_STATUSES.get(status, name), message=data[data.index(b"<Code>"):][:300].decode(errors="replace"))
