@@ -18,6 +18,7 @@ func TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	for age, other := range map[string]*fleetpb.Formats{
 		"a newer format":          {Data: own.Data + 1, Entries: own.Entries},
 		"data of a newer format":  {Data: own.Data, Entries: own.Entries + 1},
+		"an older format":         {Data: 1, Entries: own.Entries},
 		"data of an older format": {Data: own.Data, Entries: own.Entries - 1},
 	} {
 		must(t, membership.SaveRecord(p.FS, p.Dir, "formats", other))
