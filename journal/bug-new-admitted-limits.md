@@ -1,4 +1,4 @@
-# Bug. Three admitted limits that break a promise
+# Bug. Admitted limits that break a promise
 
 They were found by holding each line of [the limits](../docs/limits.md) against [the promises](../docs/promise-list.md). What is open of each has a test that is expected to fail.
 
@@ -6,3 +6,25 @@ They were found by holding each line of [the limits](../docs/limits.md) against 
 and such a disk may have a snapshot whose removal was acknowledged. To serve it would break P11 and P28, so the right answer wins. `TestAReplicaThatRestartsInAnOutageGivesNoWrongAnswerOfASnapshot` in `internal/node`.
 
 **presigned-by-the-clock (P52, P72)** is [fixed for one wrong clock](bug-new-clock-behind.md), and **one-key-takes-all (P81)** [for all but a lone job](bug-new-shares-of-keys.md).
+
+## A second pass
+
+None of these is fixed, and no format changed.
+
+**name-in-doubt (P37).** While its group and the root both lack a majority, a namespace that never had a snapshot refuses a numbered read that gives no ID. Its last replica hears just what one does that is cut off while
+the name is given again, and that one must refuse ([bug 20](bug-20-reused-name.md)). So any fix brings that wrong answer back. `TestTheLastReplicaOfAClusterSaysHowToReadItsNumberedVersions` in `internal/node`.
+
+**large-deletion (P51, P102).** A deletion is never refused for room ([bug 53](bug-53-full-cluster.md)), but writes an intent and rows of history for each file before it frees anything. By hand, one node with a reserve of 100 MiB, and 70 MiB free,
+was asked to delete 700,000 files with paths of 200 bytes. The disk was full in 2 s and the answer was `unknown`. For the 40 s that we watched, every deletion was `full`, and then so was `ns rm`. The default reserve is ten times that.
+Nothing was tried. The room that a deletion needs is known only as its job goes on, so to refuse it needs a new field in entries, and a way to take its intents back without room.
+`TestAFullNodeFinishesADeletionOfManyFilesOnceItHasRoom` in `internal/node` shows it, and that the node goes on when room is freed.
+
+**long-questions (P35, P98).** A question to the stores waits up to 5 minutes for one that is alive, since [16 s failed large commits on busy disks](bug-new-read-backs-on-busy-disks.md). It waits only if no other store can answer for the pack.
+A write to a branch is silent through its last question, and a rollback that has been [overtaken](bug-new-overtaken-rollback.md) keeps its folder's writers waiting, also silent. Other folders go on, and all end rightly.
+To let the writers go would put back files unread, or starve the rollback. To tell those who wait that they are in progress was not tried. `long_questions_test.go` in `internal/gateway`.
+
+**copy-from-a-fallback (P21).** A file that [reads from a fallback](bug-new-fallback-is-not-read.md) is `damaged` to a copy. Its pack has lost more than its protection covers, but its bytes are there, and the refusal ends by itself once the block has moved.
+`TestABlockReadsFromItsFallbackUntilItHasMovedAgain` in `internal/fleet/admin`.
+
+**away-and-restarted (P36)** also holds for a lone voter that restarts while the other node of two is away, though that is no voter: the restart cannot be told from [an image](bug-07-old-lone-voter.md).
+`TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty` in `internal/node`.

@@ -125,6 +125,7 @@ func TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty(t *testin
 			o.run(disks[0])
 			o.voters = []string{"n2", "n1"}
 			o.awaitNamedWait("tiles")
+			knownbug.Expect(t, "away-and-restarted", !o.answersSoon("n1"), "a lone voter that has restarted waits for a node that is no voter")
 			if disks[1].FS = disktest.New(); fate == "back empty" {
 				o.run(disks[1])
 			} else {

@@ -186,6 +186,12 @@ func TestTheLastReplicaOfAClusterSaysHowToReadItsNumberedVersions(t *testing.T) 
 	if got := l.answer(t.Context(), "v1_id"+advice[1][len("tiles="):]); got != "old" {
 		t.Fatalf("the ref with the ID gave %q", got)
 	}
+	// This node hears just what one does that is cut off while its namespace's name is given again.
+	got := l.list(t.Context(), "v1")
+	if got != "old" && got != client.Unavailable {
+		t.Fatalf("the bare number gave %q", got)
+	}
+	knownbug.Expect(t, "name-in-doubt", got == client.Unavailable, "a version that the last replica has, and serves by its ID, is refused by name and number alone")
 }
 
 func TestAListingDoesNotGoOnInItsNamespacesSuccessor(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/gateway"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -100,6 +102,13 @@ func TestABlockReadsFromItsFallbackUntilItHasMovedAgain(t *testing.T) {
 	if must(t, err); len(answer.Lost.Files) != 1 || !answer.Lost.Files[0].MayReturn {
 		t.Fatalf("a fallback has the file, and `lost` says %v", answer.Lost)
 	}
+
+	p, err := r.gateway.Begin(t.Context(), gateway.Destination{Namespace: r.ns.Name}, 0)
+	must(t, err)
+	defer p.Close()
+	must(t, p.Add(&varvepb.Change{Path: "copy", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "cited"}}}, nil))
+	_, err = p.Commit(&varvepb.CommitOptions{})
+	knownbug.Expect(t, "copy-from-a-fallback", errs.Is(err, errs.Damaged), "the copy of a file that reads is refused as damaged")
 
 	r.markDown(old.Shards[0].Node)
 	if err := r.read("cited"); !errs.Is(err, errs.Unavailable) {
