@@ -170,6 +170,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. One of fsspec's caches serves what a write through it has replaced](bug-new-cache-old-copy.md)
 - [New bug. `pipe_file(…, mode="create")` through a cache overwrites](bug-new-cache-pipe-overwrites.md)
 - [Bug. Some writes stood outside a transaction of `simplecache::`](bug-new-cache-transaction.md)
+- [Bug. A cache served a part of a file, or an old one that it had been told to check](bug-new-cache-unfinished-copy.md)
 - [Bug. The checker took a whole group for one of two voters](bug-new-checker-took-a-whole-group-for-two.md)
 - [Bug. A gateway whose clock was behind took signatures that had expired](bug-new-clock-behind.md)
 - [Bug. Collection crept on a slow log](bug-new-collection-creeps-on-a-slow-log.md)
@@ -238,6 +239,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. Repeats of a large commit without a key slowed the first](bug-new-repeats-without-a-key.md)
 - [Not a bug. Repair's replacements keep no fallback](bug-new-replacements-without-a-fallback.md)
 - [Bug. One key could take all of a node's requests](bug-new-requests-of-one-key.md)
+- [Bug. Two changes of retention at once lost versions unasked](bug-new-retention-changed-twice.md)
 - [Bug. A gateway that is cut off takes a revoked key](bug-new-revoked-while-cut-off.md)
 - [Bug. A right that was meant for a deleted namespace opened its successor](bug-new-rights-in-a-successor.md)
 - [New bug. A copy of an object onto itself undoes a PUT](bug-new-s3-copy-undoes-a-write.md)
@@ -258,6 +260,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. `status` went by a replica that was cut off from its group](bug-new-status-from-a-cut-off-replica.md)
 - [Bug. A node that could not flush never stopped, if a snapshot had arrived](bug-new-stop-hangs-on-a-snapshot.md)
 - [Bug. `theirs` deletes a file whose move it leaves out](bug-new-theirs-loses-a-move.md)
+- [Bug. A copy or download out of a branch mixed two files](bug-new-two-files-of-a-branch-mixed.md)
 - [Bug. Two tests that failed on a crowded machine](bug-new-two-tests-on-a-crowded-machine.md)
 - [Bug. A node that could not read its record of starts was never heard to have failed](bug-new-unread-starts.md)
 - [New bug. One bad sector in `formats` or `identity` kept a node from starting](bug-new-unreadable-small-records.md)

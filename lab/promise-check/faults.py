@@ -548,7 +548,8 @@ class Fault:
         self.run.observe("P55", "elections do not cascade", len(list(itertools.groupby(filter(None, leaders)))) - 1, [0, 1, 2], leaders)
         self.run.observe("P20", "a commit that was refused as overloaded is not applied", codes["conflict"], [0], codes)
         self.run.observe("P81", "overload is refused with a time to retry", [call for call in refusals if not call.get("retry_after_ms")][:3], [[]], codes)
-        return f"at {gateway} {dict(codes)}, where {took}"
+        doubts = collections.Counter(call.get("message") for call in calls if call["code"] == "unknown")
+        return f"at {gateway} {dict(codes)}, where {took}{f'; in doubt: {dict(doubts)}' if doubts else ''}"
 
     def upload_while(self, victims, kill):
         cut, size = self.rng.choice([64, 96, 128]) * MIB, 128 * MIB + self.rng.randrange(MIB)

@@ -78,6 +78,8 @@ type Config struct {
 	Tick time.Duration
 	// Beat is how long a busy host gathers proposals and fresh reads (beat.go). With 0 nothing waits, nor does news of a commit.
 	Beat time.Duration
+	// Seconded says that answers wait for a follower to apply their entries, so news of a commit does not wait for a beat.
+	Seconded bool
 	// MaxLogBytes bounds the shared log, but while it is stretched for a follower's snapshot; 0 means 256 MiB.
 	MaxLogBytes int64
 	// MustExist says that a host has been opened here before, so that a blank Dir is a loss and not a beginning.
@@ -121,12 +123,14 @@ var ErrNoGroup = errors.New("this node has no replica of the group")
 type Status struct {
 	Self, Leader     ReplicaID
 	Term, Applied    uint64
+	Commit           uint64 // no peer has been told of a higher one
 	Voters, Learners []ReplicaID
 	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
 	Fed              uint64      // on the leader: it rises for as long as a learner is catching up
 	Idle             bool
 	// Disputed says that the replica differs from another, and that no majority has said which is right.
-	Disputed bool
+	// It says so once no crash can undo that. InDoubt says so at once, and is for whoever would believe the rows.
+	Disputed, InDoubt bool
 	// Recovering says that the replica takes no part in its group yet.
 	Recovering bool
 	// WaitingFor names those whose answers would end its recovery; or after that, while the group has no

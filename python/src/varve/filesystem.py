@@ -212,7 +212,9 @@ class VarveFileSystem(AbstractFileSystem):
         with self._bulk() as call:
             if self.info(path1)["type"] == "directory":
                 return
-            source, to = self._locate(path1, write=move), self._locate(path2, write=True)
+            # From the call's version, a copy of a file onto itself would undo a write that has come since.
+            onto_itself = self._strip_protocol(path1) == self._strip_protocol(path2)
+            source, to = self._locate(path1, write=move or onto_itself), self._locate(path2, write=True)
             changes = call.changes[to.with_path("")]
             if source.host not in call.changing:
                 call.changing[source.host] = self.client._may_change(source)
@@ -223,8 +225,8 @@ class VarveFileSystem(AbstractFileSystem):
                 return
             # Namespaces share no blocks, and a branch has no version to copy from.
             # The copy commits first, so a failure between the two commits loses nothing.
-            seen = self._locate(path1)
-            file, content = self.client.stat(seen), call.exits.enter_context(self.client.open(seen))
+            content: Any = call.exits.enter_context(self.client.open(self._locate(path1)))
+            file = content.raw.file  # One look, since a branch is not pinned.
             changes.append(Put(to.path, content, content_type=file.content_type, metadata=file.metadata))
             if move:
                 call.changes[source.with_path("")].append(Delete(source.path, **_unchanged(file)))
