@@ -19,7 +19,7 @@ A write to a branch is silent through its last question, and a rollback that has
 To let the writers go would put back files unread, or starve the rollback. To tell those who wait that they are in progress was not tried. `long_questions_test.go` in `internal/gateway`.
 
 **copy-from-a-fallback (P21).** A file that [reads from a fallback](bug-new-fallback-is-not-read.md) is `damaged` to a copy. Its pack has lost more than its protection covers, but its bytes are there, and the refusal ends by itself once the block has moved.
-`TestABlockReadsFromItsFallbackUntilItHasMovedAgain` in `internal/fleet/admin`.
+`TestACopyOfAFileThatOnlyAFallbackHasIsRefused` in `internal/fleet/admin`.
 
 **away-and-restarted (P36)** also holds for a lone voter that restarts while the other node of two is away, though that is no voter: the restart cannot be told from [an image](bug-07-old-lone-voter.md).
-`TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty` in `internal/node`.
+`TestALoneVoterThatRestartsWhileTheOtherNodeIsAwayGoesOnWhenThatReturns` in `internal/node`.

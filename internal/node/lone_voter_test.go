@@ -115,6 +115,16 @@ func TestAnImageOfALoneVoterWaitsForTheOtherNodeThatItKnows(t *testing.T) {
 	o.expectNoOldHead()
 }
 
+func TestALoneVoterThatRestartsWhileTheOtherNodeIsAwayGoesOnWhenThatReturns(t *testing.T) {
+	o := newLoneOutage(t, 4*downAfter)
+	o.growTo(2)
+	disks := o.end(false, "n1", "n2")
+	o.run(disks[0])
+	knownbug.Expect(t, "away-and-restarted", !o.answersSoon("n1"), "a lone voter that has restarted waits for a node that is no voter")
+	o.run(disks[1])
+	o.commit("n1")
+}
+
 func TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty(t *testing.T) {
 	t.Parallel()
 	for _, fate := range []string{"removed", "back empty"} {
@@ -125,7 +135,6 @@ func TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty(t *testin
 			o.run(disks[0])
 			o.voters = []string{"n2", "n1"}
 			o.awaitNamedWait("tiles")
-			knownbug.Expect(t, "away-and-restarted", !o.answersSoon("n1"), "a lone voter that has restarted waits for a node that is no voter")
 			if disks[1].FS = disktest.New(); fate == "back empty" {
 				o.run(disks[1])
 			} else {

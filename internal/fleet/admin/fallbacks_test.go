@@ -103,15 +103,21 @@ func TestABlockReadsFromItsFallbackUntilItHasMovedAgain(t *testing.T) {
 		t.Fatalf("a fallback has the file, and `lost` says %v", answer.Lost)
 	}
 
+	r.markDown(old.Shards[0].Node)
+	if err := r.read("cited"); !errs.Is(err, errs.Unavailable) {
+		t.Fatalf("the only copy is on a node that may return, and a read says %v", err)
+	}
+}
+
+func TestACopyOfAFileThatOnlyAFallbackHasIsRefused(t *testing.T) {
+	r := newRig(t)
+	fresh := r.supersede("cited", r.publish("cited"))
+	r.lose(fresh, 0, 1, 2)
+	must(t, r.read("cited"))
 	p, err := r.gateway.Begin(t.Context(), gateway.Destination{Namespace: r.ns.Name}, 0)
 	must(t, err)
 	defer p.Close()
 	must(t, p.Add(&varvepb.Change{Path: "copy", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "cited"}}}, nil))
 	_, err = p.Commit(&varvepb.CommitOptions{})
 	knownbug.Expect(t, "copy-from-a-fallback", errs.Is(err, errs.Damaged), "the copy of a file that reads is refused as damaged")
-
-	r.markDown(old.Shards[0].Node)
-	if err := r.read("cited"); !errs.Is(err, errs.Unavailable) {
-		t.Fatalf("the only copy is on a node that may return, and a read says %v", err)
-	}
 }
