@@ -1,23 +1,24 @@
 """One process of a crush: `crush.py CONFIG SECONDS FOLDER URL` sends one gateway more conditional commits than it can serve, and prints their outcomes.
 
-Python cannot send small ones fast enough for that. So the commits grow until the first is refused.
+Python cannot send small ones fast enough for that. So the commits grow until more than a stray few are refused.
 """
 import functools
 import json
 import sys
-import threading
 import time
 
 import wire
 from cluster import together
 
-THREADS, MOST_PATHS = 200, 512
-refused, paths = threading.Event(), [1]
+THREADS, MOST_PATHS, STRAY = 200, 512, 50
+refusals, paths = [], [1]
 
 
 def grow(until):
-    while paths[0] < MOST_PATHS and wire.now() < until and not refused.wait(1):
+    time.sleep(1)
+    while paths[0] < MOST_PATHS and wire.now() < until and len(refusals) < STRAY:
         paths[0] *= 2
+        time.sleep(1)
 
 
 def crush(config, until, folder, url):
@@ -31,7 +32,7 @@ def crush(config, until, folder, url):
         if reply:
             version = int(json.loads(reply[1])["version"])
         elif call["code"] == "overloaded":
-            refused.set()
+            refusals.append(call)
             time.sleep(call.get("retry_after_ms", 0) / 1000)
     return calls
 
