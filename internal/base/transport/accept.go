@@ -117,14 +117,19 @@ func (n *Net) serveLink(w http.ResponseWriter, r *http.Request, from Peer, remot
 	n.mu.Unlock()
 
 	if err = switchProtocols(conn, buffered, w.Header()); err == nil {
+		cleared := false
 		frames := newLinkReader(conn, func() {
 			a.heard.Store(true)
-			remote.noteHeard(from)
+			cleared = remote.noteHeard(from) || cleared
 		})
 		// Handlers get the new goroutine: on this one, net/http would swallow a failed assertion.
 		n.running.Go(func() {
 			abort(n.dispatch(a, frames))
 			a.outbox.close()
+			// When a process ends, one link may be seen to break before the last bytes of another are read.
+			if cleared {
+				n.probe(from.Node)
+			}
 		})
 		err = a.outbox.writeTo(conn)
 	}

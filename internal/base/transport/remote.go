@@ -52,10 +52,11 @@ func (n *Net) allRemotes() []*remote {
 	return slices.Collect(maps.Values(n.remotes))
 }
 
-func (r *remote) noteHeard(from Peer) {
+// noteHeard reports whether that has ended a suspicion.
+func (r *remote) noteHeard(from Peer) bool {
 	r.incarnation.Store(from.Incarnation)
 	r.heard.Add(1)
-	r.suspect.Store(false)
+	return r.suspect.Swap(false)
 }
 
 func (r *remote) noteAnswer(from Peer) {
