@@ -158,6 +158,8 @@ type Entry struct {
 	NotesSetbacks bool `protobuf:"varint,335,opt,name=notes_setbacks,json=notesSetbacks,proto3" json:"notes_setbacks,omitempty"`
 	// Staging room is shared out among keys, and the spare of gateways gives way to an upload that needs it. Entries of format 3.10 and before lack this.
 	SharesStaging bool `protobuf:"varint,390,opt,name=shares_staging,json=sharesStaging,proto3" json:"shares_staging,omitempty"`
+	// A search for a change's source takes one piece, and the change is not planned again until it ends. Entries of format 3.10 and before lack this.
+	ShortSearches bool `protobuf:"varint,436,opt,name=short_searches,json=shortSearches,proto3" json:"short_searches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *Entry) GetNotesSetbacks() bool {
 func (x *Entry) GetSharesStaging() bool {
 	if x != nil {
 		return x.SharesStaging
+	}
+	return false
+}
+
+func (x *Entry) GetShortSearches() bool {
+	if x != nil {
+		return x.ShortSearches
 	}
 	return false
 }
@@ -5445,7 +5454,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xde\x02\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\x86\x03\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5458,7 +5467,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0erecheck_raises\x18\xd6\x02 \x01(\bR\rrecheckRaises\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +
 	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\x12&\n" +
-	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\"\xa2\v\n" +
+	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12&\n" +
+	"\x0eshort_searches\x18\xb4\x03 \x01(\bR\rshortSearches\"\xa2\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +

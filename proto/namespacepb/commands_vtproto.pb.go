@@ -37,6 +37,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Halvings = m.Halvings
 	r.NotesSetbacks = m.NotesSetbacks
 	r.SharesStaging = m.SharesStaging
+	r.ShortSearches = m.ShortSearches
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2320,6 +2321,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShortSearches {
+		i--
+		if m.ShortSearches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SharesStaging {
 		i--
@@ -8315,6 +8328,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.SharesStaging {
 		n += 3
 	}
+	if m.ShortSearches {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11051,6 +11067,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SharesStaging = bool(v != 0)
+		case 436:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortSearches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortSearches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

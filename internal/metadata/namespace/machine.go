@@ -151,8 +151,8 @@ type step struct {
 	unixMs int64
 	// notesSetbacks is false for old entries, which must leave the rows that they always have.
 	notesSetbacks bool
-	// sharesStaging is false for old entries too.
-	sharesStaging bool
+	// sharesStaging and shortSearches are false for old entries too.
+	sharesStaging, shortSearches bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -199,7 +199,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	defer s.blocks.reset()
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
-	s.sharesStaging = entry.SharesStaging
+	s.sharesStaging, s.shortSearches = entry.SharesStaging, entry.ShortSearches
 	if entry.RecheckRaises {
 		s.recheckRaises()
 	}

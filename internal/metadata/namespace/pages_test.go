@@ -102,3 +102,30 @@ func TestAFolderIsNotCalledEmptyIfItsFileMovesBehindTheSearch(t *testing.T) {
 	b.wantCode(result.Error, errs.Unavailable)
 	b.wantVersion(b.writeToBranch(remove), 0)
 }
+
+func TestTheSearchOfALargeFolderDoesNotPlanItsChangeAgainAtEachStep(t *testing.T) {
+	b, written := branched(t, 300)
+	for _, change := range written {
+		b.wantVersion(b.writeToBranch(del(change.Change.Path)), 0)
+	}
+	remove := del("d/")
+	remove.Change.Recursive, b.machine.pieceWork = true, 50
+	command := b.request(three(), remove)
+	command.GetCommit().Transaction = "work"
+	for step := 0; ; step++ {
+		result := b.apply(command)
+		// The first step and the last plan the change.
+		pieces := 1
+		if step == 0 || result.SeekFrom == "" {
+			pieces += piecesPerEntry
+		}
+		if b.work > (pieces+1)*b.machine.pieceWork {
+			t.Fatalf("step %d did %d of work, in pieces of %d", step, b.work, b.machine.pieceWork)
+		}
+		if result.SeekFrom == "" {
+			b.wantCode(result.Error, errs.NotFound)
+			return
+		}
+		command.GetCommit().SeekFrom = result.SeekFrom
+	}
+}

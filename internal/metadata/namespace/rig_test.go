@@ -81,7 +81,9 @@ func (b *rig) restart() {
 
 func (b *rig) stamp(command *pb.Command) []byte {
 	data, _ := command.MarshalVT()
-	entry, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Command: data, RecheckRaises: !b.machine.header.RaisesRechecked, SharesStaging: true}).MarshalVT()
+	entry, _ := (&pb.Entry{
+		Format: EntryFormat, LoggedMs: b.nowMs, Command: data, RecheckRaises: !b.machine.header.RaisesRechecked, SharesStaging: true, ShortSearches: true,
+	}).MarshalVT()
 	return entry
 }
 

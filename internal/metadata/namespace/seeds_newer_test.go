@@ -87,6 +87,7 @@ func (s *sim) stampNewer(entry *pb.Entry) {
 		entry.Halvings = s.Uint32N(MaxHalvings + 2)
 	}
 	entry.Clock, entry.SeenIndex, entry.ShortOfRoom = n.clock, s.index(), n.short
+	entry.ShortSearches = s.index()%4 != 0
 	entry.RecheckRaises = s.index() >= n.recheckFrom && !s.machine.header.RaisesRechecked
 }
 

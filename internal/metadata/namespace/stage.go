@@ -60,10 +60,21 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return refuseOvertaken()
 	}
 	s.nameChanges(t, commit.Changes)
+	// While a search goes on, the plan would cost four times as much, and only show again that the change is a job.
+	var refusedSource *pb.Result
+	sought := s.shortSearches && t.Kind == pb.Transaction_KIND_LONG && commit.SeekFrom != "" && len(commit.Changes) == 1 && recursive(commit.Changes[0])
+	if sought {
+		if refusedSource = s.seekSource(lease, commit); refusedSource.GetSeekFrom() != "" {
+			return refusedSource
+		}
+	}
 	p, jobs, err := s.planStage(lease, commit.Changes)
 	if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && err == nil {
-		if refused := s.seekSource(lease, commit); refused != nil {
-			return refused
+		if !sought {
+			refusedSource = s.seekSource(lease, commit)
+		}
+		if refusedSource != nil {
+			return refusedSource
 		}
 	}
 	if err != nil && (t.Kind == pb.Transaction_KIND_LONG || errs.Is(err, errs.Overloaded)) {
@@ -153,7 +164,11 @@ func (p *plan) addSome(changes []*pb.Change) (left []*pb.Change, err error) {
 // since a piece knows nothing of the others. The folder may have any number of files at other versions, so each attempt
 // looks at a piece of it, and says where the next goes on.
 func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
-	change, p := commit.Changes[0].Change, s.planFor(lease, piecesPerEntry)
+	pieces := piecesPerEntry
+	if s.shortSearches {
+		pieces = 1
+	}
+	change, p := commit.Changes[0].Change, s.planFor(lease, pieces)
 	if change.GetRestore() != nil || change.GetDelete().GetMissingOk() || change.GetCopy().GetMissingOk() {
 		return nil
 	}
