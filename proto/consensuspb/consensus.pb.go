@@ -241,6 +241,8 @@ type Message struct {
 	TroubleTicks uint64 `protobuf:"varint,15,opt,name=trouble_ticks,json=troubleTicks,proto3" json:"trouble_ticks,omitempty"`
 	// Likewise: how long ago the oldest entry that the sender has yet to apply was committed, or how long all will take if that is more.
 	LagTicks uint64 `protobuf:"varint,275,opt,name=lag_ticks,json=lagTicks,proto3" json:"lag_ticks,omitempty"`
+	// Likewise: the sender's disk is full, so it takes no commands.
+	Full bool `protobuf:"varint,435,opt,name=full,proto3" json:"full,omitempty"`
 	// Like a nudge, these two are not for Raft.
 	Probe  *Probe  `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	Answer *Answer `protobuf:"bytes,31,opt,name=answer,proto3" json:"answer,omitempty"`
@@ -390,6 +392,13 @@ func (x *Message) GetLagTicks() uint64 {
 		return x.LagTicks
 	}
 	return 0
+}
+
+func (x *Message) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 func (x *Message) GetProbe() *Probe {
@@ -1417,7 +1426,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x06R\x06number\"H\n" +
 	"\x06Starts\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x06R\x03own\x12,\n" +
-	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\xb5\x04\n" +
+	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\xca\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1436,7 +1445,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04idle\x18\r \x01(\bR\x04idle\x12\x14\n" +
 	"\x05nudge\x18\x0e \x01(\bR\x05nudge\x12#\n" +
 	"\rtrouble_ticks\x18\x0f \x01(\x04R\ftroubleTicks\x12\x1c\n" +
-	"\tlag_ticks\x18\x93\x02 \x01(\x04R\blagTicks\x12,\n" +
+	"\tlag_ticks\x18\x93\x02 \x01(\x04R\blagTicks\x12\x13\n" +
+	"\x04full\x18\xb3\x03 \x01(\bR\x04full\x12,\n" +
 	"\x05probe\x18\x1e \x01(\v2\x16.varve.consensus.ProbeR\x05probe\x12/\n" +
 	"\x06answer\x18\x1f \x01(\v2\x17.varve.consensus.AnswerR\x06answer\x12.\n" +
 	"\x06starts\x18K \x03(\v2\x16.varve.consensus.StartR\x06starts\"e\n" +

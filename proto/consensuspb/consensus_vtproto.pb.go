@@ -109,6 +109,7 @@ func (m *Message) CloneVT() *Message {
 	r.Nudge = m.Nudge
 	r.TroubleTicks = m.TroubleTicks
 	r.LagTicks = m.LagTicks
+	r.Full = m.Full
 	r.Probe = m.Probe.CloneVT()
 	r.Answer = m.Answer.CloneVT()
 	if rhs := m.Context; rhs != nil {
@@ -678,6 +679,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Full {
+		i--
+		if m.Full {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.LagTicks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagTicks))
@@ -1834,6 +1847,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.LagTicks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagTicks))
 	}
+	if m.Full {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2959,6 +2975,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 435:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Full", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Full = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,16 +42,19 @@ func TestABeatsProposalsShareOneMessageToEachPeer(t *testing.T) {
 
 func TestALostAppendIsFoundThoughCommitsAreNotAnnounced(t *testing.T) {
 	s := newStage(t, 3, Config{Beat: time.Millisecond}, 1, 2, 3)
-	s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp || l.to != 3 })
+	leader := s.leader(1) // Node 1 campaigns first, but the clocks run, so another may win.
+	a, b := others(leader)
+	s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp || l.to != max(a, b) })
 	s.commit(1, 3, 0)
 	s.deliverAll()
-	s.beat("both followers catch up", func() bool { return s.applied(2) == s.applied(1) && s.applied(3) == s.applied(1) })
+	s.eventually("both followers catch up", func() bool {
+		return s.fresh(leader, 1) == nil && s.applied(a) == s.applied(leader) && s.applied(b) == s.applied(leader)
+	})
 	s.verify(1, 1, 2, 3)
 }
 
 func TestAGroupDoesNotWaitOutATimeOutForALeaderThatHasDied(t *testing.T) {
-	// Its bound is one tick above what the second follower's turn takes, and the other tests hold a loop up for longer.
-	c := newLoneCluster(t, 3, Config{Tick: 200 * time.Millisecond})
+	c := newCluster(t, 3, Config{Tick: 200 * time.Millisecond})
 	c.found(1, 1, 2, 3)
 	c.commit(1, 3, 0)
 	old := c.leader(1)

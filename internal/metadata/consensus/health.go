@@ -3,12 +3,14 @@ package consensus
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 )
 
@@ -46,7 +48,10 @@ type health struct {
 }
 
 // report is what a follower last said of its disk, and of its lag.
-type report struct{ troubleTicks, lagTicks, until uint64 }
+type report struct {
+	troubleTicks, lagTicks, until uint64
+	full                          bool
+}
 
 // wait measures, in ticks of the loop, how long work has been outstanding with none of it ending.
 type wait struct {
@@ -151,6 +156,25 @@ func (r *replica) handOverIfSick() {
 	r.host.config.Log.Warn("a leader hands over, since its disk is full or slow, or it has much to apply", "group", fmt.Sprintf("%x", r.group), "to", best)
 	r.nextHandOver = now + sickTicks // Raft refuses proposals while it tries.
 	r.raft.TransferLeader(uint64(best))
+}
+
+// refuseIfFollowersAreFull refuses what no majority would take. Once in the log, it could only be answered "unknown".
+// Followers without room still take empty entries.
+func (r *replica) refuseIfFollowersAreFull() {
+	mayHaveRoom := func(id ReplicaID) bool {
+		f := r.followers[id]
+		return f == nil || !f.report.full || r.host.loop.ticks > f.report.until
+	}
+	if r.isMajority(mayHaveRoom) {
+		return
+	}
+	r.waiting = slices.DeleteFunc(r.waiting, func(p *proposal) bool {
+		refused := len(p.data) > 0
+		if refused {
+			p.finish(nil, errs.New(errs.Full, "too many of the replicas of group %x have full disks", r.group))
+		}
+		return refused
+	})
 }
 
 // electionClockRuns reports whether this tick brings a replica that does not lead nearer to campaigning.

@@ -62,8 +62,8 @@ func TestALeaderHandsOverAsSoonAsItsBacklogIsOldEnough(t *testing.T) {
 	s := newStillStage(t, 3, 1, 2, 3)
 	s.stop(3)
 	r := s.host(1).replica(1)
-	r.applying.Lock()
-	defer r.applying.Unlock()
+	release := s.hangApplies(1)
+	defer release()
 	await := func(what string, holds func() bool) {
 		s.eventually(what, func() (held bool) {
 			s.onLoop(1, func() { held = holds() })
@@ -99,6 +99,9 @@ func TestALeaderHandsOverAsSoonAsItsBacklogIsOldEnough(t *testing.T) {
 		}
 	}
 	s.eventually("the other leads", func() bool { return s.status(2, 1).Leader == id(2) })
+	s.commit(1, 5, 0, 1)
+	release()
+	s.verify(1, 1, 2)
 }
 
 func TestAFreshReadOutlastsABacklogAtWhichProposalsAreRefused(t *testing.T) {

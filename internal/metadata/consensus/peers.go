@@ -105,7 +105,7 @@ func (r *replica) send(m *raftpb.Message) {
 		out.Entries = wireEntries(m.GetEntries())
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
-		out.TroubleTicks, out.LagTicks = r.recentTrouble(), r.reportedLag()
+		out.TroubleTicks, out.LagTicks, out.Full = r.recentTrouble(), r.reportedLag(), r.host.DiskFull()
 	}
 	if r.tellsStarts(m) {
 		out.Starts = r.host.startsOf(r.seen)
@@ -254,7 +254,7 @@ func (r *replica) hear(m *consensuspb.Message) {
 		f.heard(m)
 		if kind == raftpb.MsgHeartbeatResp {
 			f.heartbeatsSince++
-			f.report = report{troubleTicks: m.TroubleTicks, lagTicks: m.LagTicks, until: r.host.loop.ticks + reportTicks}
+			f.report = report{troubleTicks: m.TroubleTicks, lagTicks: m.LagTicks, full: m.Full, until: r.host.loop.ticks + reportTicks}
 		}
 	}
 	switch {

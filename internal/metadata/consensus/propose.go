@@ -126,6 +126,7 @@ func (r *replica) propose() {
 		r.refuseWaiting(err)
 		return
 	}
+	r.refuseIfFollowersAreFull()
 	r.refuseExcess()
 	r.refuseBeyondPace()
 	due := r.waiting[:min(r.countDue(), r.countNotHeldBack())]

@@ -50,7 +50,14 @@ func (r *replica) tickSuccession() {
 // that grants a pre-vote before its turn has come lets that pass.
 func (r *replica) keepsTurn(m *consensuspb.Message) bool {
 	s, theirs, mine := r.raft.BasicStatus(), position{m.LogTerm, m.Index}, position{r.lastTerm, r.last}
-	if r.turn.term != s.GetTerm() || m.Term != r.turn.term+1 || theirs.before(mine) {
+	if r.turn.term != s.GetTerm() || m.Term != r.turn.term+1 {
+		return false
+	}
+	if theirs.before(mine) {
+		// Of three voters, it cannot win without this one, so its turn is over.
+		if len(r.seen.Voters) <= 3 {
+			r.turn.ticks = min(r.turn.ticks, 1)
+		}
 		return false
 	}
 	r.turn.ticks = 0
