@@ -35,4 +35,4 @@ Both times the two followers had been restarted under the load, and had not caug
 That slows writers who wait for their answers, and the pieces of large commits. It does not slow a load that comes at a fixed rate, and a leader that dies seconds after both followers' restart still leaves them their backlog.
 The cost is that wait, and one field in a heartbeat's response. The run itself was not reproduced: the test passed before the change too.
 
-That went by the age of the backlog alone, which still let 40 s of work pile up. [It now goes by the work too](bug-new-crowded-consensus.md).
+That went by the age of the backlog alone, which still let 40 s of work pile up. [It now goes by the work too](bug-new-work-piled-up.md).
