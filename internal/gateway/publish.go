@@ -89,6 +89,9 @@ type Publish struct {
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
 
+	// lastSource is the ref that a source last gave, and what the log is given for it.
+	lastSource struct{ given, logged string }
+
 	upload *upload // nil until the first put
 	spill  *held   // nil until it is needed
 	clock  *clock  // likewise
@@ -141,9 +144,9 @@ func (p *Publish) Add(change *varvepb.Change, content Content) error {
 // may be filled in until the next call, since it tells of the content.
 func (p *Publish) AddLogged(added *pb.Change, content Content) (err error) {
 	if from := added.GetChange().GetCopy(); from != nil {
-		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+		err = p.unbindSource(&from.FromRef)
 	} else if from := added.GetChange().GetRestore(); from != nil {
-		_, err = p.g.unbind(p.ctx, p.ns, &from.FromRef)
+		err = p.unbindSource(&from.FromRef)
 	}
 	if err != nil {
 		return err
@@ -255,9 +258,9 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 	if !spills {
 		piece.Options = options
 		result, err := p.send(piece, r)
-		// A spill would count back from where it is staged, and not from the version that it gets.
+		// A spill would be refused whenever its source slid to other files.
 		if result.GetOvertaken() && (p.to.Transaction != "" || slices.ContainsFunc(piece.Changes, slides)) {
-			result, err = p.sendOvertaken(piece, r, result)
+			result, err = p.sendOvertaken(piece, r)
 		}
 		if err != nil || !result.TooLarge && (!result.Overtaken || p.to.Transaction != "") {
 			return r.conclude(p.ctx, result, err)

@@ -343,6 +343,10 @@ func (m *Commit) CloneVT() *Commit {
 			r.Unconfirmed = proto.Clone(rhs).(*varvepb.Error)
 		}
 	}
+	if rhs := m.SeekVersion; rhs != nil {
+		tmpVal := *rhs
+		r.SeekVersion = &tmpVal
+	}
 	if rhs := m.Call; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -418,6 +422,8 @@ func (m *Begin) CloneVT() *Begin {
 	r.Branch = m.Branch
 	r.ExactConditions = m.ExactConditions
 	r.Holder = m.Holder
+	r.WatchesSources = m.WatchesSources
+	r.WaitsForTwins = m.WaitsForTwins
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -757,6 +763,7 @@ func (m *Change) CloneVT() *Change {
 	r.Reuse = m.Reuse
 	r.IfEtag = m.IfEtag
 	r.Completes = m.Completes
+	r.ThroughVersion = m.ThroughVersion
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
 			r.Change = vtpb.CloneVT()
@@ -941,6 +948,7 @@ func (m *Result) CloneVT() *Result {
 	r.GiveBack = m.GiveBack
 	r.Overtaken = m.Overtaken
 	r.SeekFrom = m.SeekFrom
+	r.SeekVersion = m.SeekVersion
 	r.More = m.More
 	r.Reserved = m.Reserved.CloneVT()
 	r.Lease = m.Lease.CloneVT()
@@ -1222,6 +1230,32 @@ func (m *Query_FindCall) CloneVT() isQuery_Op {
 	r := new(Query_FindCall)
 	r.FindCall = m.FindCall.CloneVT()
 	return r
+}
+
+func (m *Query_CheckDate) CloneVT() isQuery_Op {
+	if m == nil {
+		return (*Query_CheckDate)(nil)
+	}
+	r := new(Query_CheckDate)
+	r.CheckDate = m.CheckDate.CloneVT()
+	return r
+}
+
+func (m *CheckDate) CloneVT() *CheckDate {
+	if m == nil {
+		return (*CheckDate)(nil)
+	}
+	r := new(CheckDate)
+	r.UnixMs = m.UnixMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CheckDate) CloneMessageVT() proto.Message {
+	return m.CloneVT()
 }
 
 func (m *ListHeld) CloneVT() *ListHeld {
@@ -2042,6 +2076,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Held = m.Held.CloneVT()
 	r.References = m.References.CloneVT()
 	r.Call = m.Call.CloneVT()
+	r.DatedVersion = m.DatedVersion
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -3012,6 +3047,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SeekVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeekVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.AskedStamp) > 0 {
 		i -= len(m.AskedStamp)
 		copy(dAtA[i:], m.AskedStamp)
@@ -3274,6 +3316,30 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitsForTwins {
+		i--
+		if m.WaitsForTwins {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.WatchesSources {
+		i--
+		if m.WatchesSources {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
 	}
 	if len(m.Holder) > 0 {
 		i -= len(m.Holder)
@@ -4123,6 +4189,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ThroughVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Completes {
 		i--
 		if m.Completes {
@@ -4638,6 +4711,13 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.SeekVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeekVersion))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Overtaken {
 		i--
@@ -5335,6 +5415,65 @@ func (m *Query_FindCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_CheckDate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_CheckDate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CheckDate != nil {
+		size, err := m.CheckDate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *CheckDate) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CheckDate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CheckDate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ListHeld) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7407,6 +7546,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DatedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedVersion))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Call != nil {
 		size, err := m.Call.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8724,6 +8870,9 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SeekVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeekVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8800,6 +8949,12 @@ func (m *Begin) SizeVT() (n int) {
 	l = len(m.Holder)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WatchesSources {
+		n += 3
+	}
+	if m.WaitsForTwins {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9128,6 +9283,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.Completes {
 		n += 3
 	}
+	if m.ThroughVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThroughVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9348,6 +9506,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.Overtaken {
 		n += 3
+	}
+	if m.SeekVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeekVersion))
 	}
 	if m.GiveBack {
 		n += 3
@@ -9642,6 +9803,31 @@ func (m *Query_FindCall) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Query_CheckDate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CheckDate != nil {
+		l = m.CheckDate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *CheckDate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ListHeld) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10625,6 +10811,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Call != nil {
 		l = m.Call.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DatedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12666,6 +12855,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				m.AskedStamp = []byte{}
 			}
 			iNdEx = postIndex
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeekVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13136,6 +13345,46 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Holder = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchesSources", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WatchesSources = bool(v != 0)
+		case 356:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForTwins", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForTwins = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14819,6 +15068,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Completes = bool(v != 0)
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThroughVersion", wireType)
+			}
+			m.ThroughVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThroughVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16153,6 +16421,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overtaken = bool(v != 0)
+		case 355:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeekVersion", wireType)
+			}
+			m.SeekVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeekVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 390:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GiveBack", wireType)
@@ -17206,6 +17493,117 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Query_FindCall{FindCall: v}
 			}
 			iNdEx = postIndex
+		case 415:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckDate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Query_CheckDate); ok {
+				if err := oneof.CheckDate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &CheckDate{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Query_CheckDate{CheckDate: v}
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CheckDate) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CheckDate: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CheckDate: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23250,6 +23648,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 415:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedVersion", wireType)
+			}
+			m.DatedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DatedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

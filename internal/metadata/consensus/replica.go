@@ -41,6 +41,7 @@ type replica struct {
 	headway  headway
 	inFlight load
 	digests  digests
+	marks    marks
 	statusMu sync.Mutex
 	status   Status
 
@@ -109,6 +110,7 @@ func (r *replica) load(campaign bool) error {
 		rows := h.db.View(r.group)
 		defer rows.Close()
 		r.digests.disputed.Store(rows.Get([]byte(disputedKey), &consensuspb.Disputed{}))
+		r.digests.saved.Store(r.digests.disputed.Load())
 		if copied := (&consensuspb.Copied{}); rows.Get([]byte(copiedKey), copied) {
 			r.digests.origin.Store(copied.Origin)
 		}
@@ -220,6 +222,7 @@ func (r *replica) stop(reason error) {
 	}
 	r.proposed = nil
 	r.reads.failAll(reason)
+	r.marks.failAll(reason)
 	r.cancelSnapshots()
 	r.host.uncommittedBytes.Add(-r.uncommitted.bytes)
 	r.entries.Release(math.MaxUint64)
@@ -367,6 +370,7 @@ func (r *replica) publish() {
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.Leader, r.status.Term, r.status.Idle, r.status.CaughtUp = r.leader, r.term, r.idle, r.caughtUp
+	r.status.Commit = r.commit
 }
 
 func (r *replica) publishMembers() {
