@@ -7,6 +7,6 @@
 **Fix.** A follower says with each heartbeat's answer whether its disk is full. A leader refuses commands with `full` while so many say so that no majority is left. Empty entries go on.
 Commands that were logged before it heard still end in `unknown`, as they do when one follower is full and the other is down.
 
-**Test.** `TestALeaderWithRoomSaysFullWhenNoMajorityHasAny`. The test that failed is unchanged.
+**Test.** `TestALeaderWithRoomSaysFullWhenNoMajorityHasAny`. The test that failed [was wrong too](bug-new-crowded-consensus.md#tests-that-were-wrong).
 
 **Cost.** `Message.full` is new on the wire, and nothing stored changes. A write that would have waited out a few seconds of full followers is now refused, as it is by a full leader.

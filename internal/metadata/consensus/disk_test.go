@@ -263,6 +263,11 @@ func TestFullDiskRefusesWritesServesReadsAndRecovers(t *testing.T) {
 			c.eventually("a write is refused", func() bool { return errs.Is(c.propose(c.leader(1), 1, 4<<10), errs.Full) })
 			leader := c.leader(1)
 			c.verifyAt(leader, 1, 0)
+			// The refusal may have been for the followers' sake, before the leader's own tables had to write.
+			if h := c.host(leader); !h.DiskFull() {
+				go func() { _ = h.db.Flush(t.Context()) }()
+				c.eventually("the leader finds its own disk full", h.DiskFull)
+			}
 			if err := c.foundOn(leader, 2, leader); !errs.Is(err, errs.Full) {
 				t.Fatal(err)
 			}
