@@ -90,7 +90,8 @@ func TestALogWithMoreQueuedThanItsLastSegmentHoldsStillHasRoomForVotes(t *testin
 	written, stuck := make(chan error, 1), false
 	go func() { written <- h.log.Wait() }()
 	select {
-	case <-written:
+	case err := <-written:
+		must(t, err)
 	case <-time.After(time.Second):
 		stuck = true
 	}
