@@ -144,9 +144,11 @@ func (c *Client) UpdateNamespaceIf(ctx context.Context, name string, settings Se
 		return Namespace{}, err
 	}
 	var ns varvepb.Namespace
+	var meant uint64
 	w := write{client: c, namespace: name, advice: "it is safe to set the same values again"}
 	w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
 		ns.Reset()
+		meant = id.NamespaceId
 		in := &varvepb.UpdateNamespaceRequest{Name: name, Settings: encoded, RequestId: id, IfRetention: retention}
 		return c.call(ctx, gateway, "UpdateNamespace", in, &ns)
 	}
@@ -157,7 +159,7 @@ func (c *Client) UpdateNamespaceIf(ctx context.Context, name string, settings Se
 		return decodeNamespace(&ns), nil
 	}
 	// Settle brought the news, without a description. The update stands even if none can be had now.
-	if described, err := c.GetNamespace(ctx, name); err == nil {
+	if described, err := c.GetNamespace(ctx, name); err == nil && described.ID == meant {
 		return described, nil
 	}
 	return Namespace{Name: name, Settings: settings}, nil
@@ -247,7 +249,13 @@ func encodeMs(d time.Duration) uint64 {
 	return (uint64(d) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond)
 }
 
-func decodeMs(ms uint64) time.Duration { return time.Duration(ms) * time.Millisecond }
+// decodeMs gives the longest Duration for any time that is longer still, which is about 292 years.
+func decodeMs(ms uint64) time.Duration {
+	if ms > math.MaxInt64/uint64(time.Millisecond) {
+		return math.MaxInt64
+	}
+	return time.Duration(ms) * time.Millisecond
+}
 
 func decodeNamespace(ns *varvepb.Namespace) Namespace {
 	s := ns.GetSettings()

@@ -52,7 +52,7 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	before := g.maps.Map().Epoch()
-	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true}
+	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true, MarkOldSuccessors: true}
 	if _, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}); err != nil {
 		return nil, err
 	}
@@ -109,12 +109,16 @@ func (g *Gateway) ListNamespaces(ctx context.Context, _ *varvepb.ListNamespacesR
 
 // UpdateNamespace changes the settings that the request gives.
 func (g *Gateway) UpdateNamespace(ctx context.Context, r *varvepb.UpdateNamespaceRequest) (*varvepb.Namespace, error) {
+	ns, err := g.lookup(ctx, r.Name)
+	if err != nil {
+		return nil, err
+	}
 	configure := &pb.Command_Configure{Configure: cmp.Or(r.Settings, &varvepb.Settings{})}
-	if _, err := g.decide(ctx, r.Name, &pb.Command{Request: r.RequestId, IfRetention: r.IfRetention, Op: configure}); err != nil {
+	if _, err := g.decideIn(ctx, ns, &pb.Command{Request: r.RequestId, IfRetention: r.IfRetention, Op: configure}); err != nil {
 		return nil, err
 	}
 	updated, err := g.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
-	if err != nil {
+	if err != nil || updated.Id != ns.Id {
 		updated = &varvepb.Namespace{Name: r.Name, Notes: []string{"the settings were changed, but could not be read back"}}
 	}
 	return updated, nil

@@ -164,7 +164,9 @@ type Header struct {
 	RecodableBytes     uint64 `protobuf:"varint,43,opt,name=recodable_bytes,json=recodableBytes,proto3" json:"recodable_bytes,omitempty"`
 	RecodablePackBytes uint64 `protobuf:"varint,53,opt,name=recodable_pack_bytes,json=recodablePackBytes,proto3" json:"recodable_pack_bytes,omitempty"`
 	// Rows of the table of fallbacks.
-	Fallbacks     uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	Fallbacks uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	// About what it would write to delete every living file. Those that format 3.10 or before wrote are not in it.
+	DeletionBytes uint64 `protobuf:"varint,451,opt,name=deletion_bytes,json=deletionBytes,proto3" json:"deletion_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *Header) GetRecodablePackBytes() uint64 {
 func (x *Header) GetFallbacks() uint64 {
 	if x != nil {
 		return x.Fallbacks
+	}
+	return 0
+}
+
+func (x *Header) GetDeletionBytes() uint64 {
+	if x != nil {
+		return x.DeletionBytes
 	}
 	return 0
 }
@@ -2373,6 +2382,7 @@ type Waiter struct {
 	// As it was asked for, which is what fingerprints go by.
 	Change        *varvepb.Change `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
 	Call          []byte          `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	DatedRef      string          `protobuf:"bytes,466,opt,name=dated_ref,json=datedRef,proto3" json:"dated_ref,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2426,6 +2436,13 @@ func (x *Waiter) GetCall() []byte {
 		return x.Call
 	}
 	return nil
+}
+
+func (x *Waiter) GetDatedRef() string {
+	if x != nil {
+		return x.DatedRef
+	}
+	return ""
 }
 
 // Intent is a transaction's write to a path, or without a file its deletion.
@@ -3004,7 +3021,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xdb\x0e\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x83\x0f\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -3069,7 +3086,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x15little_spare_until_ms\x18\x86\x03 \x01(\x04R\x12littleSpareUntilMs\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\"\xfe\x04\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\x12&\n" +
+	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\"\xfe\x04\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -3229,11 +3247,12 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x19\n" +
 	"\bon_trial\x18x \x01(\bR\aonTrial\x12\x16\n" +
 	"\x06passed\x18y \x01(\bR\x06passed\x120\n" +
-	"\x06waiter\x18\xc3\x01 \x01(\v2\x17.varve.namespace.WaiterR\x06waiter\"u\n" +
+	"\x06waiter\x18\xc3\x01 \x01(\v2\x17.varve.namespace.WaiterR\x06waiter\"\x93\x01\n" +
 	"\x06Waiter\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +
 	"\x06change\x18\x02 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
-	"\x04call\x18\x03 \x01(\fR\x04call\"\xe9\x02\n" +
+	"\x04call\x18\x03 \x01(\fR\x04call\x12\x1c\n" +
+	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\xe9\x02\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +

@@ -88,13 +88,12 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		s.hold(lease, commit)
 		s.addJobs(lease, jobs)
 		if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && commit.Awaited {
-			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, Call: call.name})
+			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, DatedRef: commit.Changes[0].DatedRef, Call: call.name})
 		}
 		p.markConditions(commit.Changes)
 		err = s.intend(lease, p)
 		for _, change := range commit.Changes {
 			s.claim(lease, change)
-			s.noteSource(t, change.Change)
 		}
 		s.complete(completed, 0)
 		s.recordCall(call, 0)
@@ -103,6 +102,9 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		addRemovals(t, commit.Changes)
 	} else {
 		t.Fingerprint = addChanges(t.Fingerprint, commit.Changes)
+		for _, change := range commit.Changes {
+			s.noteSource(t, change.Change)
+		}
 	}
 	s.fail(lease, err)
 	return succeeded(0)
@@ -353,7 +355,7 @@ func (s step) fail(lease *pb.Lease, err error) {
 	case t.Kind == pb.Transaction_KIND_LONG:
 		s.discard(lease, errs.From(err, errs.Invalid))
 	default:
-		t.Failure, t.Jobs, s.header.Working = errs.From(err, errs.Invalid), nil, without(s.header.Working, lease.Id)
+		t.Failure, t.Jobs, s.header.Working = errs.From(s.unlessMixed(t, err), errs.Invalid), nil, without(s.header.Working, lease.Id)
 	}
 }
 
