@@ -37,6 +37,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Halvings = m.Halvings
 	r.NotesSetbacks = m.NotesSetbacks
 	r.SharesStaging = m.SharesStaging
+	r.ShortSearches = m.ShortSearches
 	r.CountsDeletion = m.CountsDeletion
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2377,6 +2378,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1c
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.ShortSearches {
+		i--
+		if m.ShortSearches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SharesStaging {
 		i--
@@ -8528,6 +8541,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.SharesStaging {
 		n += 3
 	}
+	if m.ShortSearches {
+		n += 3
+	}
 	if m.CountsDeletion {
 		n += 3
 	}
@@ -11327,6 +11343,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SharesStaging = bool(v != 0)
+		case 436:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortSearches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortSearches = bool(v != 0)
 		case 450:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CountsDeletion", wireType)
