@@ -162,7 +162,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug C6. `varve dev` gave up on a founding that had succeeded](bug-c6-slow-founding.md)
 - [Bug C7. The checker took a namespace to have no replicas](bug-c7-checker-trusts-a-creation.md)
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
-- [Bug. Three admitted limits that break a promise](bug-new-admitted-limits.md)
+- [Bug. Admitted limits that break a promise](bug-new-admitted-limits.md)
 - [New bug. An append through one of fsspec's caches undoes other writes](bug-new-append-through-a-cache.md)
 - [New bug. A cache's file is lost if a collected object closes it](bug-new-cache-collected-close.md)
 - [New bug. A read through one of fsspec's caches fails while a write does](bug-new-cache-copy-removed.md)
@@ -194,6 +194,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. `fs.walk` takes a refusal for an empty folder](bug-new-fsspec-refused-walk.md)
 - [New bug. A second `start_transaction` drops the writes of the open one](bug-new-fsspec-second-start.md)
 - [New bug. A write that meets the end of `fs.transaction` is lost](bug-new-fsspec-write-at-the-end.md)
+- [Bug new. A leader with room answered `unknown` when no majority had any](bug-new-full-followers.md)
 - [Bug. A voter gave up its replicas beside one that had just died](bug-new-given-up-beside-a-dead-voter.md)
 - [Bug. A large move on a branch stays half done](bug-new-half-a-move-on-a-branch.md)
 - [Bug. A merge was held up for a path that it left alone](bug-new-held-up-for-a-path-that-yields.md)
@@ -202,9 +203,12 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. An upload just under the staging cap was told to try again for ever](bug-new-just-under-the-cap.md)
 - [Bug. A large commit read its ref when it began, and not at its version](bug-new-large-counts-back-early.md)
 - [Bug. `node rm` gave up a last copy that lay in a fallback](bug-new-last-copy-in-a-fallback.md)
+- [Bug new. A log could use up its last segment before it knew that the disk was full](bug-new-last-segment.md)
+- [Bug new. The last bytes of a dead peer cleared it of suspicion](bug-new-last-words.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
 - [Bug. A late `RevokeKey` by name revoked the name's next owner](bug-new-late-revocation-by-name.md)
 - [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
+- [Bug new. Each step of the search of a large folder planned its change again](bug-new-long-search-entries.md)
 - [Bug. `varve lost` left out a branch's own files](bug-new-lost-on-a-branch.md)
 - [New bug. A manifest that breaks off can look whole](bug-new-manifest-without-a-length.md)
 - [Every mark made every namespace scan all its packs](bug-new-marks-and-scans.md)
@@ -220,6 +224,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A write to a branch from far back never ended in a busy namespace](bug-new-overtaken-far-source.md)
 - [Bug. A rollback puts back a file that its stores were never asked about](bug-new-overtaken-rollback.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
+- [Bug. A download gave a file's name to another's bytes](bug-new-partial-files.md)
 - [Bug. A read error that passed counted as a lost disk](bug-new-passing-error-counts-as-a-lost-disk.md)
 - [Bug. A read error that passes condemns a replica](bug-new-passing-read-error.md)
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
@@ -252,6 +257,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. ListObjectVersions gives what a branch has deleted as the latest](bug-new-s3-versions-of-a-branch.md)
 - [Simulation seed 120: a group that never elects again](bug-new-seed-120.md)
 - [Bug. A seed did not replay on a machine with fewer cores](bug-new-seed-replays-only-on-as-many-cores.md)
+- [Bug. `varve serve` gave a reader's advice](bug-new-serve-gives-a-readers-advice.md)
 - [Bug. One key could take all of a namespace's holds](bug-new-shares-of-keys.md)
 - [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)
 - [New bug. A transaction of `simplecache::` cannot write a path twice](bug-new-simplecache-path-twice.md)
@@ -260,7 +266,11 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. An S3 copy read a source that its key had lost](bug-new-source-of-a-copy.md)
 - [Bug. `status` went by a replica that was cut off from its group](bug-new-status-from-a-cut-off-replica.md)
 - [Bug. A node that could not flush never stopped, if a snapshot had arrived](bug-new-stop-hangs-on-a-snapshot.md)
+- [Bug new. A replica said that it had stopped for good before that was on its disk](bug-new-stopped-before-synced.md)
+- [Bug new. A stretched log was cut under a snapshot if the leader's loop was held up](bug-new-stretch-lapses.md)
 - [Bug. `theirs` deletes a file whose move it leaves out](bug-new-theirs-loses-a-move.md)
+- [Bug new. A follower waited out the turn of one that could not win](bug-new-turn-that-cannot-win.md)
+- [Bug new. Two followers of a dead leader split the vote](bug-new-turns-split-the-vote.md)
 - [Bug. A copy or download out of a branch mixed two files](bug-new-two-files-of-a-branch-mixed.md)
 - [Bug. Two tests that failed on a crowded machine](bug-new-two-tests-on-a-crowded-machine.md)
 - [Bug. A node that could not read its record of starts was never heard to have failed](bug-new-unread-starts.md)
@@ -268,4 +278,5 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. Builds that apply one log differently had one format](bug-new-upgrade-from-2-10.md)
 - [New bug. One multipart upload is committed twice](bug-new-upload-completed-twice.md)
 - [New bug. A job that dies publishes half files if warnings are errors](bug-new-warnings-as-errors-publish-halves.md)
+- [Bug new. A leader piled up 40 s of work for its followers before it held anything back](bug-new-work-piled-up.md)
 - [Bug. Transactions that filled the cap with small files waited for each other for ever](bug-new-youngest-never-told.md)
