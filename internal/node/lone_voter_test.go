@@ -115,6 +115,16 @@ func TestAnImageOfALoneVoterWaitsForTheOtherNodeThatItKnows(t *testing.T) {
 	o.expectNoOldHead()
 }
 
+func TestALoneVoterThatRestartsWhileTheOtherNodeIsAwayGoesOnWhenThatReturns(t *testing.T) {
+	o := newLoneOutage(t, 4*downAfter)
+	o.growTo(2)
+	disks := o.end(false, "n1", "n2")
+	o.run(disks[0])
+	knownbug.Expect(t, "away-and-restarted", !o.answersSoon("n1"), "a lone voter that has restarted waits for a node that is no voter")
+	o.run(disks[1])
+	o.commit("n1")
+}
+
 func TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty(t *testing.T) {
 	t.Parallel()
 	for _, fate := range []string{"removed", "back empty"} {
