@@ -204,6 +204,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. `node rm` gave up a last copy that lay in a fallback](bug-new-last-copy-in-a-fallback.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
 - [Bug. A late `RevokeKey` by name revoked the name's next owner](bug-new-late-revocation-by-name.md)
+- [Bug. A write relied on the stores' reading for an earlier commit](bug-new-late-source.md)
 - [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
 - [Bug. `varve lost` left out a branch's own files](bug-new-lost-on-a-branch.md)
 - [New bug. A manifest that breaks off can look whole](bug-new-manifest-without-a-length.md)

@@ -29,7 +29,8 @@ func slides(c *pb.Change) bool { return namespace.Slide(c) > 0 }
 // noteMoment comes before the question about some changes.
 func (p *Publish) noteMoment(changes []*pb.Change) error {
 	restores := slices.ContainsFunc(changes, isRestore)
-	if restores && p.to.Transaction == "" || slices.ContainsFunc(changes, slides) {
+	moves := p.to.Transaction != "" && slices.ContainsFunc(changes, namespace.MayMove)
+	if restores && p.to.Transaction == "" || moves || slices.ContainsFunc(changes, slides) {
 		answer, err := p.g.ask(p.ctx, p.ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
 		if err != nil {
 			return err
@@ -60,7 +61,7 @@ func (p *Publish) sendOvertaken(piece *pb.Commit, r *request) (*pb.Result, error
 			copied := &varvepb.Change{Recursive: change.Recursive, Op: &varvepb.Change_Copy{Copy: from}}
 			asked.Changes = append(asked.Changes, &pb.Change{Change: copied, ThroughVersion: through})
 		}
-		if isRestore(c) || slides(c) {
+		if isRestore(c) || namespace.MayMove(c) {
 			read(cmp.Or(change.GetRestore().GetFromRef(), change.GetCopy().GetFromRef()), 0)
 			sources.Changes = append(sources.Changes, asked.Changes[len(asked.Changes)-1])
 		}

@@ -14,8 +14,8 @@ import (
 // A rollback names only the files that differ, and the stores read only those (rule 3). If another write overtakes it, it comes
 // to put back a file that nobody has read. So the log takes no answer of the stores' that is older than such a write.
 //
-// A copy is safe from that: a file that comes late to its source has just been read or received for its own commit. But a source
-// such as ~1 slides to another old version with every commit.
+// A copy is nearly safe from that: a file that comes late to its source has been read or received for its own commit, though perhaps
+// before the copy was asked for. But a source such as ~1 slides to another old version with every commit.
 
 func refuseOvertaken() *pb.Result {
 	return &pb.Result{Overtaken: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
@@ -33,10 +33,30 @@ func (s step) hasSlid(commit *pb.Commit) bool {
 	return commit.AskedHead != nil && *commit.AskedHead != s.header.Head && slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool { return Slide(c) > 0 })
 }
 
+// MayMove reports whether a change's source is a ref that other commits can make name another version: also ~0, and a date.
+func MayMove(c *pb.Change) bool {
+	return sourceRef(c.Change) != "" && names.IsMoving(sourceRef(c.Change))
+}
+
+// hasMoved is for a write to a transaction. In entries up to format 3.10 that has a head only if it has a source that slides, so this adds nothing.
+func (s step) hasMoved(commit *pb.Commit) bool {
+	if commit.AskedHead == nil || *commit.AskedHead == s.header.Head {
+		return false
+	}
+	return slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool {
+		if !MayMove(c) {
+			return false
+		}
+		then, _ := resolve(s.rows, headerAt(s.header, *commit.AskedHead), sourceRef(c.Change))
+		now, err := resolve(s.rows, s.header, sourceRef(c.Change))
+		return err == nil && now != then
+	})
+}
+
 // overtakenIn is for a write to a transaction. A spill is asked about later.
 func (s step) overtakenIn(lease *pb.Lease, commit *pb.Commit) bool {
 	written := len(commit.AskedStamp) > 0 && !bytes.Equal(commit.AskedStamp, Stamp(lease))
-	return lease.Transaction.Kind == pb.Transaction_KIND_LONG && commit.Unconfirmed == nil && (written || s.hasSlid(commit))
+	return lease.Transaction.Kind == pb.Transaction_KIND_LONG && commit.Unconfirmed == nil && (written || s.hasSlid(commit) || s.hasMoved(commit))
 }
 
 // restoresUnasked reports whether a plan puts back a file whose path may have changed since a version, which is nil if any will do.

@@ -41,6 +41,11 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	return version, nil
 }
 
+// headerAt lets resolve say what a ref named at an earlier head. It may fail if versions have expired since, or a clock was set back.
+func headerAt(h *pb.Header, head uint64) *pb.Header {
+	return &pb.Header{Head: min(head, h.Head), Oldest: h.Oldest, LastSetback: h.LastSetback}
+}
+
 // lastMadeBy finds the newest version whose time is not after the moment. Times come from wall clocks, and rise except at setbacks.
 // From the last setback that was made by then, all versions that were come before all that were not, so those can be halved.
 func lastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error) {

@@ -103,6 +103,9 @@ type modelTxn struct {
 	// faults are those of changes that were accepted, to be carried out later.
 	faults faults
 
+	// metFold says that a large commit was being folded at some time in its life.
+	metFold bool
+
 	sources []uint64
 	busy    bool
 	waiting *pb.Command

@@ -54,10 +54,8 @@ type newer struct {
 	short             bool
 	dressed           map[*pb.Command]bool
 	// read has the files that a write would have put back when the stores were asked, by its nonce.
-	read map[string]files
-	// readAt has the newest version then.
-	readAt map[string]uint64
-	calls  map[string]modelCall
+	read  map[string]files
+	calls map[string]modelCall
 	// words are by the commands that wait to commit.
 	words map[*pb.Command]*word
 	// undo has transactions as they were before the writes that wait for their jobs.
@@ -81,7 +79,6 @@ func drawNewer(s *sim) *newer {
 	return &newer{
 		leaderChanges: oneOf(s, 0, 20, 100), roomEnds: oneOf(s, 0, 0, 20, 60), halves: oneOf(s, 0, 1, 3), recheckFrom: s.Uint64N(200),
 		dressed: map[*pb.Command]bool{}, read: map[string]files{}, calls: map[string]modelCall{}, words: map[*pb.Command]*word{}, undo: map[*modelTxn]modelTxn{},
-		readAt: map[string]uint64{},
 	}
 }
 
@@ -147,7 +144,7 @@ func (s *sim) askStores(command *pb.Command) {
 	if commit.Transaction != "" && (t == nil || t.kind != pb.Transaction_KIND_LONG || t.busy) {
 		return
 	}
-	if putsBack && t == nil || slices.ContainsFunc(commit.Changes, slidesInSim) {
+	if putsBack && t == nil || slices.ContainsFunc(commit.Changes, slidesInSim) || t != nil && slices.ContainsFunc(commit.Changes, followsHead) {
 		commit.AskedHead = new(s.newest())
 	}
 	if putsBack && t != nil {
@@ -158,7 +155,7 @@ func (s *sim) askStores(command *pb.Command) {
 	}
 	// A source that is not there yet is for the gateway to refuse.
 	if putsBack && !p.faults.certain() {
-		s.newer.read[string(command.Request.Nonce)], s.newer.readAt[string(command.Request.Nonce)] = putBackBy(p.edits), s.newest()
+		s.newer.read[string(command.Request.Nonce)] = putBackBy(p.edits)
 	}
 }
 
@@ -227,15 +224,7 @@ func (s *sim) checkAsked(command *pb.Command, all edits) {
 		breakf("its source has slid since the stores were asked, at version %d", *commit.AskedHead)
 	}
 	if read, asked := s.newer.read[string(command.Request.Nonce)]; asked && (commit.AskedHead != nil || len(commit.AskedStamp) > 0) {
-		putBack := putBackBy(all)
-		// What has come to ~0 since has just been read or received for its own commit.
-		if slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool { return c.Change.GetRestore().GetFromRef() == "~0" }) {
-			maps.DeleteFunc(putBack, func(path string, file *plainFile) bool {
-				now := s.history[s.newest()].files[path]
-				return file.equals(now) && now.version > s.newer.readAt[string(command.Request.Nonce)]
-			})
-		}
-		wantRead(putBack, read)
+		wantRead(putBackBy(all), read)
 	}
 }
 
@@ -394,6 +383,7 @@ func (s *sim) observeNewer(t *modelTxn) {
 		return
 	}
 	inside, l := s.machine.leases.open[t.lease].GetTransaction(), s.machine.header.StagedCommit
+	t.metFold = t.metFold || l.GetVersion() > 0
 	if t.writing != nil && len(inside.GetJobs()) == 0 && s.newer.short && s.outcomeOf(t.writing.Request).Error.GetCode() == errs.Full {
 		was := s.newer.undo[t]
 		t.edits, t.faults, t.since, t.conditional, t.claims, t.writes, t.changes = was.edits, was.faults, was.since, was.conditional, was.claims, was.writes, was.changes

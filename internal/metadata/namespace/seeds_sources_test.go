@@ -82,7 +82,7 @@ func (s *sim) judgeRefs(t *modelTxn, code string) (judged bool) {
 	case errs.Unavailable:
 		s.reachIf(s.mayHaveSlid(t), "ref moved")
 		// One that writes twice cannot wait for a fold, to learn whether its ref's move is the cause.
-		return s.mayHaveSlid(t) || t.base < s.newest() && slices.ContainsFunc(t.changes, followsHead) && s.failsAtSomeHead(t, errs.Invalid)
+		return s.mayHaveSlid(t) || t.metFold && t.base < s.newest() && slices.ContainsFunc(t.changes, followsHead) && s.failsAtSomeHead(t, errs.Invalid)
 	case errs.NotFound:
 		return s.hasLostARef(t)
 	case errs.Invalid, errs.Conflict:

@@ -129,7 +129,7 @@ func (s step) unlessMixed(t *pb.Transaction, err error) error {
 	if t.Sources == nil || t.Base == s.header.Head || !errs.Is(err, errs.Invalid) {
 		return err
 	}
-	atBase, b := &pb.Header{Head: t.Base, Oldest: s.header.Oldest, LastSetback: s.header.LastSetback}, s.budget()
+	atBase, b := headerAt(s.header, t.Base), s.budget()
 	mayDiffer := func(source *pb.Source) bool {
 		if !names.IsMoving(source.Ref) {
 			return false
