@@ -25,6 +25,8 @@ At the share the youngest transaction, or the key's youngest if only its own are
 **Cost.** New fields: `shares_staging` in entries, `holder` in leases. An entry without the first applies as before. One key's several jobs get 14.06 GiB of the default cap, not 15.
 Once seven eighths of the cap are taken, a small write to a transaction takes two more entries.
 
+**Attacked.** One key ran 1 to 20 S3 multipart uploads at once, of up to three times a cap of 64 MiB in all, through several gateways. None waited for ever: the youngest got 507, the others completed with the right bytes, and no small PUT was refused.
+
 **Open (one-job-takes-all).** A single job can still take it all. It cannot be known that a second key will come. To make room for it then would take back a reservation (P82), end a live transaction (P7), or pass the cap (P53).
 To keep room in advance is only a lower cap, which the owner can set, and at which a job that fits today fails. `TestALoneJobMayHaveAllTheRoom` shows it.
 

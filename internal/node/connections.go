@@ -27,8 +27,12 @@ const (
 type connections struct {
 	net.Listener
 	began time.Time
+	// keyed says that the cluster has keys. Without them there is nobody to keep room for.
+	keyed bool
 	limit atomic.Int64
-	busy  atomic.Int64
+	// admitting is held from the look at the counts until they are raised, so that no place is given twice.
+	admitting sync.Mutex
+	busy      atomic.Int64
 	// busyByKey has an *atomic.Int64 for each of the cluster's access keys that has been used.
 	busyByKey sync.Map
 
@@ -50,8 +54,8 @@ type connection struct {
 
 const inUse = -1
 
-func limitConnections(listener net.Listener) *connections {
-	return &connections{Listener: listener, began: time.Now(), open: map[*connection]struct{}{}}
+func limitConnections(listener net.Listener, keyed bool) *connections {
+	return &connections{Listener: listener, began: time.Now(), keyed: keyed, open: map[*connection]struct{}{}}
 }
 
 func (l *connections) Accept() (net.Conn, error) {
@@ -112,11 +116,13 @@ func (c *connection) countFor(accessKey string) error {
 	if !known {
 		share, _ = c.of.busyByKey.LoadOrStore(accessKey, new(atomic.Int64))
 	}
+	c.of.admitting.Lock()
+	defer c.of.admitting.Unlock()
 	own, free := share.(*atomic.Int64), c.of.free()
 	switch had := own.Load(); {
 	case free <= 0:
 		return errs.New(errs.Overloaded, "this node has too many requests under way; nothing was applied")
-	case had > 0 && had >= requestsForEachFree*(free-c.of.limit.Load()/firstRequestsShare):
+	case c.of.keyed && had > 0 && had >= requestsForEachFree*(free-c.of.limit.Load()/firstRequestsShare):
 		return errs.New(errs.Overloaded, "this key has too many requests under way at this node; nothing was applied")
 	}
 	c.share = own

@@ -45,7 +45,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	config.Listener = limitConnections(config.Listener)
+	config.Listener = limitConnections(config.Listener, config.Token != "")
 	if err := config.secure(); err != nil {
 		return cannotStart(errors.Join(err, config.Listener.Close()))
 	}
