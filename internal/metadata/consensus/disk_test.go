@@ -262,12 +262,16 @@ func TestFullDiskRefusesWritesServesReadsAndRecovers(t *testing.T) {
 			}
 			c.eventually("a write is refused", func() bool { return errs.Is(c.propose(c.leader(1), 1, 4<<10), errs.Full) })
 			leader := c.leader(1)
-			c.verifyAt(leader, 1, 0)
 			// The refusal may have been for the followers' sake, before the leader's own tables had to write.
 			if h := c.host(leader); !h.DiskFull() {
 				go func() { _ = h.db.Flush(t.Context()) }()
 				c.eventually("the leader finds its own disk full", h.DiskFull)
 			}
+			c.eventually("it refuses a write for its own sake", func() bool {
+				err := c.propose(leader, 1, 4<<10)
+				return errs.Is(err, errs.Full) && strings.Contains(err.Error(), "the disk of node") || c.leader(1) != leader
+			})
+			c.verifyAt(leader, 1, 0)
 			if err := c.foundOn(leader, 2, leader); !errs.Is(err, errs.Full) {
 				t.Fatal(err)
 			}
