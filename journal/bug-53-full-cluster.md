@@ -44,7 +44,7 @@ A cluster that is nearly full may be `full` after the upgrade. Format: `Entry.co
 
 ## Still open
 
-**Room that was never kept.** Something other than Varve may fill a disk, an older format may have, or a replica may be moved to a node that has no room to delete its files. And files of an older format are not in the sum: a namespace only counts as 512 bytes a file at least.
+**Room that was never kept.** Something other than Varve may fill a disk, an older format may have, or a replica may be moved to a node that has no room to delete its files. And files of an older format are not in the sum: a namespace only counts as 512 bytes a file at least. Deleting one still takes from the sum, down to 0, so what was not counted for it is then missing for newer files.
 Then deleting can still use up the reserve. `TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore` takes the room from outside, and is expected to fail.
 Two ways were weighed and not built. A last share of the reserve, from which deletions of files are kept too, would refuse some that fit, which is promised not to happen.
 To let `ns rm` through on a disk with no room at all, followers would have to take every entry before it too, and apply them with nowhere to write.
