@@ -10,7 +10,7 @@ import time
 import wire
 from cluster import together
 
-THREADS, MOST_PATHS, STRAY = 200, 512, 50
+THREADS, MOST_PATHS, ENTRY_PATHS, STRAY = 200, 512, 1000, 50
 refusals, paths = [], [1]
 
 
@@ -19,6 +19,10 @@ def grow(until):
     while paths[0] < MOST_PATHS and wire.now() < until and len(refusals) < STRAY:
         paths[0] *= 2
         time.sleep(1)
+    # An idle machine may apply those about as fast as Python sends them, and to serve them all is no breach.
+    time.sleep(3)
+    if not refusals:
+        paths[0] = ENTRY_PATHS  # A larger one would be staged, which is another matter.
 
 
 def crush(config, until, folder, url):
