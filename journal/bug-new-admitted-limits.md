@@ -9,17 +9,19 @@ and such a disk may have a snapshot whose removal was acknowledged. To serve it 
 
 ## A second pass
 
-None of these is fixed, and no format changed.
+Only copy-from-a-fallback is fixed.
 
 **name-in-doubt (P37).** While its group and the root both lack a majority, a namespace that never had a snapshot refuses a numbered read that gives no ID. Its last replica hears just what one does that is cut off while
 the name is given again, and that one must refuse ([bug 20](bug-20-reused-name.md)). So any fix brings that wrong answer back. `TestTheLastReplicaOfAClusterSaysHowToReadItsNumberedVersions` in `internal/node`.
 
 **long-questions (P35, P98).** A question to the stores waits up to 5 minutes for one that is alive, since [16 s failed large commits on busy disks](bug-new-read-backs-on-busy-disks.md). It waits only if no other store can answer for the pack.
-A write to a branch is silent through its last question, and a rollback that has been [overtaken](bug-new-overtaken-rollback.md) keeps its folder's writers waiting, also silent. Other folders go on, and all end rightly.
-To let the writers go would put back files unread, or starve the rollback. To tell those who wait that they are in progress was not tried. `long_questions_test.go` in `internal/gateway`.
+A write to a branch is silent through its last question, and a rollback that has been [overtaken](bug-new-overtaken-rollback.md) keeps its folder's writers waiting. Other folders go on, and all end rightly.
+To let the writers go would put back files unread, or starve the rollback. `long_questions_test.go` in `internal/gateway`.
+With a request ID, that test's put is told `overloaded` and in progress every 5.2 s. So only a writer without one, as at the S3 door, waits in silence, and it could only be failed.
+Two ways to answer the branch's writer were thought through, and neither was built. If the question ends with the request and the next attempt asks anew, the write never ends on stores that take longer than a request lasts, and each attempt lengthens their queues.
+If it goes on between attempts, as the reading before it does, it must serve only the write that began it (P104), whose ID changes after a minute, and its answer is too old 100 ms after it comes. That is left to try.
 
-**copy-from-a-fallback (P21).** A file that [reads from a fallback](bug-new-fallback-is-not-read.md) is `damaged` to a copy. Its pack has lost more than its protection covers, but its bytes are there, and the refusal ends by itself once the block has moved.
-`TestACopyOfAFileThatOnlyAFallbackHasIsRefused` in `internal/fleet/admin`.
+**copy-from-a-fallback (P21)** is [fixed](bug-new-copy-from-a-fallback.md).
 
 **away-and-restarted (P36)** also holds for a lone voter that restarts while the other node of two is away, though that is no voter: the restart cannot be told from [an image](bug-07-old-lone-voter.md).
 `TestALoneVoterThatRestartsWhileTheOtherNodeIsAwayGoesOnWhenThatReturns` in `internal/node`.

@@ -10,6 +10,5 @@ Reads said `damaged`, and `varve lost` said that the file could not return, alth
 
 **Test.** `TestABlockReadsFromItsFallbackUntilItHasMovedAgain` in `internal/fleet/admin`, whose rig has no upkeep. Without the fix the read is `damaged`.
 
-**Cost.** Each failed read, and each page of `varve lost`, takes a pass over the namespace's fallbacks, of which there are as a rule none. It needs the group's leader. A copy or rollback of such a file is still refused until the block has moved.
-That refusal is true, since the pack has lost more than its protection covers, and it applies nothing. To lift it would change how entries apply.
+**Cost.** Each failed read, and each page of `varve lost`, takes a pass over the namespace's fallbacks, of which there are as a rule none. It needs the group's leader. A copy or rollback of such a file is still refused until the block has moved, [as `unavailable`](bug-new-copy-from-a-fallback.md).
 Protocol: `Locate.fallbacks` and `Located.fallbacks`. No entry applies differently.

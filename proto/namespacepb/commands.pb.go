@@ -160,6 +160,8 @@ type Entry struct {
 	SharesStaging bool `protobuf:"varint,390,opt,name=shares_staging,json=sharesStaging,proto3" json:"shares_staging,omitempty"`
 	// The files that it writes and ends count in the header's `deletion_bytes`. Entries of format 3.10 and before lack this.
 	CountsDeletion bool `protobuf:"varint,450,opt,name=counts_deletion,json=countsDeletion,proto3" json:"counts_deletion,omitempty"`
+	// A file that a fallback may have is refused as `unavailable`, not as `damaged`. Entries of format 3.10 and before lack this.
+	HeedsFallbacks bool `protobuf:"varint,485,opt,name=heeds_fallbacks,json=heedsFallbacks,proto3" json:"heeds_fallbacks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Entry) GetSharesStaging() bool {
 func (x *Entry) GetCountsDeletion() bool {
 	if x != nil {
 		return x.CountsDeletion
+	}
+	return false
+}
+
+func (x *Entry) GetHeedsFallbacks() bool {
+	if x != nil {
+		return x.HeedsFallbacks
 	}
 	return false
 }
@@ -3502,8 +3511,10 @@ type ListReferences struct {
 	From      string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
 	FromBlock uint32 `protobuf:"varint,5,opt,name=from_block,json=fromBlock,proto3" json:"from_block,omitempty"`
 	// The request that is to commit the transaction. If the log is at work on that already, there is nothing to find.
-	Request       *varvepb.RequestId `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
-	FromPack      *blockpb.PackId    `protobuf:"bytes,7,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
+	Request  *varvepb.RequestId `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
+	FromPack *blockpb.PackId    `protobuf:"bytes,7,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
+	// A pack that is lost, for `fallbacks` in the answer.
+	FallbacksOf   *blockpb.PackId `protobuf:"bytes,485,opt,name=fallbacks_of,json=fallbacksOf,proto3" json:"fallbacks_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3587,6 +3598,13 @@ func (x *ListReferences) GetFromPack() *blockpb.PackId {
 	return nil
 }
 
+func (x *ListReferences) GetFallbacksOf() *blockpb.PackId {
+	if x != nil {
+		return x.FallbacksOf
+	}
+	return nil
+}
+
 type References struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Packs []*blockpb.Pack        `protobuf:"bytes,1,rep,name=packs,proto3" json:"packs,omitempty"`
@@ -3602,7 +3620,9 @@ type References struct {
 	// If there is more of some files: how many pages all the namespace's packs would fill.
 	PagesOfAll uint64 `protobuf:"varint,9,opt,name=pages_of_all,json=pagesOfAll,proto3" json:"pages_of_all,omitempty"`
 	// Some change's source is a version or snapshot that is not there, and may yet be.
-	Unresolved    bool `protobuf:"varint,345,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
+	Unresolved bool `protobuf:"varint,345,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
+	// The fallbacks that have blocks of the pack that was asked about.
+	Fallbacks     []*blockpb.Pack `protobuf:"bytes,485,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3705,6 +3725,13 @@ func (x *References) GetUnresolved() bool {
 		return x.Unresolved
 	}
 	return false
+}
+
+func (x *References) GetFallbacks() []*blockpb.Pack {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return nil
 }
 
 type ListTransactions struct {
@@ -5596,7 +5623,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\x88\x03\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xb2\x03\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5610,7 +5637,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +
 	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\x12&\n" +
 	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12(\n" +
-	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\"\xda\v\n" +
+	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\x12(\n" +
+	"\x0fheeds_fallbacks\x18\xe5\x03 \x01(\bR\x0eheedsFallbacks\"\xda\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5852,7 +5880,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x86\x03\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xbf\x03\n" +
 	"\x0eListReferences\x122\n" +
 	"\x02of\x18\x01 \x01(\x0e2\".varve.namespace.ListReferences.OfR\x02of\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
@@ -5861,7 +5889,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"from_block\x18\x05 \x01(\rR\tfromBlock\x12-\n" +
 	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x120\n" +
-	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\"W\n" +
+	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\x127\n" +
+	"\ffallbacks_of\x18\xe5\x03 \x01(\v2\x13.varve.block.PackIdR\vfallbacksOf\"W\n" +
 	"\x02Of\x12\x0e\n" +
 	"\n" +
 	"OF_CHANGES\x10\x00\x12\x12\n" +
@@ -5870,7 +5899,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"OF_INTENTS\x10\x02\x12\x11\n" +
 	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06OF_ALL\x10\x04\"\xd7\x02\n" +
+	"\x06OF_ALL\x10\x04\"\x89\x03\n" +
 	"\n" +
 	"References\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
@@ -5886,7 +5915,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"pagesOfAll\x12\x1f\n" +
 	"\n" +
 	"unresolved\x18\xd9\x02 \x01(\bR\n" +
-	"unresolved\".\n" +
+	"unresolved\x120\n" +
+	"\tfallbacks\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\tfallbacks\".\n" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
@@ -6284,64 +6314,66 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	20,  // 85: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
 	65,  // 86: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
 	73,  // 87: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	67,  // 88: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 89: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	73,  // 90: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	73,  // 91: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	47,  // 92: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	45,  // 93: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	62,  // 94: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	67,  // 95: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	66,  // 96: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	73,  // 97: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	83,  // 98: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	45,  // 99: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	66,  // 100: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	73,  // 101: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	73,  // 102: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	66,  // 103: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	51,  // 104: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	63,  // 105: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	67,  // 106: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	64,  // 107: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	53,  // 108: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	79,  // 109: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	69,  // 110: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	59,  // 111: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	89,  // 112: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	90,  // 113: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	91,  // 114: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	60,  // 115: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	92,  // 116: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	93,  // 117: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	94,  // 118: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 119: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	44,  // 120: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	95,  // 121: varve.namespace.Answer.places:type_name -> varve.block.Place
-	50,  // 122: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	54,  // 123: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	96,  // 124: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	48,  // 125: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	97,  // 126: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	46,  // 127: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	33,  // 128: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	40,  // 129: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	98,  // 130: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	99,  // 131: varve.namespace.Located.file:type_name -> varve.v1.File
-	95,  // 132: varve.namespace.Located.places:type_name -> varve.block.Place
-	77,  // 133: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	76,  // 134: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	95,  // 135: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	83,  // 136: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	66,  // 137: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	83,  // 138: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	70,  // 139: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	95,  // 140: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	141, // [141:141] is the sub-list for method output_type
-	141, // [141:141] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	73,  // 88: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	67,  // 89: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 90: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	73,  // 91: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	67,  // 92: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	73,  // 93: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	47,  // 94: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	45,  // 95: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	62,  // 96: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	67,  // 97: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	66,  // 98: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	73,  // 99: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	83,  // 100: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	45,  // 101: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	66,  // 102: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	73,  // 103: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	73,  // 104: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	66,  // 105: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	51,  // 106: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	63,  // 107: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	67,  // 108: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	64,  // 109: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	53,  // 110: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	79,  // 111: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	69,  // 112: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	59,  // 113: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	89,  // 114: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	90,  // 115: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	91,  // 116: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	60,  // 117: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	92,  // 118: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	93,  // 119: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	94,  // 120: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 121: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	44,  // 122: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	95,  // 123: varve.namespace.Answer.places:type_name -> varve.block.Place
+	50,  // 124: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	54,  // 125: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	96,  // 126: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	48,  // 127: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	97,  // 128: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	46,  // 129: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	33,  // 130: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	40,  // 131: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	98,  // 132: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	99,  // 133: varve.namespace.Located.file:type_name -> varve.v1.File
+	95,  // 134: varve.namespace.Located.places:type_name -> varve.block.Place
+	77,  // 135: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	76,  // 136: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	95,  // 137: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	83,  // 138: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	66,  // 139: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	83,  // 140: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	70,  // 141: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	95,  // 142: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	143, // [143:143] is the sub-list for method output_type
+	143, // [143:143] is the sub-list for method input_type
+	143, // [143:143] is the sub-list for extension type_name
+	143, // [143:143] is the sub-list for extension extendee
+	0,   // [0:143] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

@@ -38,6 +38,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.NotesSetbacks = m.NotesSetbacks
 	r.SharesStaging = m.SharesStaging
 	r.CountsDeletion = m.CountsDeletion
+	r.HeedsFallbacks = m.HeedsFallbacks
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1479,6 +1480,13 @@ func (m *ListReferences) CloneVT() *ListReferences {
 			r.FromPack = proto.Clone(rhs).(*blockpb.PackId)
 		}
 	}
+	if rhs := m.FallbacksOf; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *blockpb.PackId }); ok {
+			r.FallbacksOf = vtpb.CloneVT()
+		} else {
+			r.FallbacksOf = proto.Clone(rhs).(*blockpb.PackId)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1530,6 +1538,17 @@ func (m *References) CloneVT() *References {
 		} else {
 			r.FromPack = proto.Clone(rhs).(*blockpb.PackId)
 		}
+	}
+	if rhs := m.Fallbacks; rhs != nil {
+		tmpContainer := make([]*blockpb.Pack, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *blockpb.Pack }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*blockpb.Pack)
+			}
+		}
+		r.Fallbacks = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2365,6 +2384,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeedsFallbacks {
+		i--
+		if m.HeedsFallbacks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.CountsDeletion {
 		i--
@@ -6052,6 +6083,30 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FallbacksOf != nil {
+		if vtmsg, ok := interface{}(m.FallbacksOf).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.FallbacksOf)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.FromPack != nil {
 		if vtmsg, ok := interface{}(m.FromPack).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -6164,6 +6219,32 @@ func (m *References) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Fallbacks) > 0 {
+		for iNdEx := len(m.Fallbacks) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Fallbacks[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Fallbacks[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1e
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if m.Unresolved {
 		i--
@@ -8531,6 +8612,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.CountsDeletion {
 		n += 3
 	}
+	if m.HeedsFallbacks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10139,6 +10223,16 @@ func (m *ListReferences) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FallbacksOf != nil {
+		if size, ok := interface{}(m.FallbacksOf).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.FallbacksOf)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10201,6 +10295,18 @@ func (m *References) SizeVT() (n int) {
 	}
 	if m.Unresolved {
 		n += 3
+	}
+	if len(m.Fallbacks) > 0 {
+		for _, e := range m.Fallbacks {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11347,6 +11453,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CountsDeletion = bool(v != 0)
+		case 485:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeedsFallbacks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeedsFallbacks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19249,6 +19375,50 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 485:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbacksOf", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FallbacksOf == nil {
+				m.FallbacksOf = &blockpb.PackId{}
+			}
+			if unmarshal, ok := interface{}(m.FallbacksOf).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FallbacksOf); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19581,6 +19751,48 @@ func (m *References) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unresolved = bool(v != 0)
+		case 485:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Fallbacks = append(m.Fallbacks, &blockpb.Pack{})
+			if unmarshal, ok := interface{}(m.Fallbacks[len(m.Fallbacks)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Fallbacks[len(m.Fallbacks)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

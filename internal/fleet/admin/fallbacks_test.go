@@ -3,9 +3,11 @@ package admin
 import (
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -109,15 +111,44 @@ func TestABlockReadsFromItsFallbackUntilItHasMovedAgain(t *testing.T) {
 	}
 }
 
-func TestACopyOfAFileThatOnlyAFallbackHasIsRefused(t *testing.T) {
-	r := newRig(t)
-	fresh := r.supersede("cited", r.publish("cited"))
-	r.lose(fresh, 0, 1, 2)
-	must(t, r.read("cited"))
-	p, err := r.gateway.Begin(t.Context(), gateway.Destination{Namespace: r.ns.Name}, 0)
-	must(t, err)
+func (r *rig) commitChange(change *varvepb.Change) error {
+	p, err := r.gateway.Begin(r.t.Context(), gateway.Destination{Namespace: r.ns.Name}, 0)
+	must(r.t, err)
 	defer p.Close()
-	must(t, p.Add(&varvepb.Change{Path: "copy", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "cited"}}}, nil))
+	must(r.t, p.Add(change, nil))
 	_, err = p.Commit(&varvepb.CommitOptions{})
-	knownbug.Expect(t, "copy-from-a-fallback", errs.Is(err, errs.Damaged), "the copy of a file that reads is refused as damaged")
+	return err
+}
+
+func TestAFileThatOnlyAFallbackHasIsUnavailableToACopyAndNotDamaged(t *testing.T) {
+	t.Parallel()
+	copied := &varvepb.Change{Path: "copy", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "cited", FromRef: "v1"}}}
+	restored := &varvepb.Change{Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: "v1"}}}
+	for _, want := range []string{errs.Unavailable, errs.Damaged} {
+		t.Run(want, func(t *testing.T) {
+			r := newRig(t)
+			old := r.publish("cited")
+			r.lose(r.supersede("cited", old), 0, 1, 2)
+			must(t, r.read("cited"))
+			must(t, r.commitChange(&varvepb.Change{Path: "cited", Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}))
+			if want == errs.Damaged {
+				r.lose(old, 0, 1, 2)
+			}
+			for _, change := range []*varvepb.Change{copied, restored} {
+				if err := r.commitChange(change.CloneVT()); !errs.Is(err, want) {
+					t.Errorf("%v is told %v", change, err)
+				}
+			}
+			// A transaction's commit has only the stores' word to go by.
+			asker := confirm.Asker{Meta: r.meta, Packs: packs.New(r.net, r.maps, block.NewBuffers(0))}
+			word, err := asker.Sound(t.Context(), r.ns, &pb.ListReferences{Changes: []*pb.Change{{Change: copied}}})
+			if must(t, err); word.GetCode() != want {
+				t.Errorf("the stores' word is %v", word)
+			}
+			if want == errs.Unavailable {
+				r.publish("cited") // This rig has no upkeep to move the block.
+				must(t, r.commitChange(copied.CloneVT()))
+			}
+		})
+	}
 }

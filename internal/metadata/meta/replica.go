@@ -117,7 +117,7 @@ func (r *replica) stamp(command []byte) []byte {
 	return encode(&pb.Entry{
 		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
 		ShortOfRoom: r.server.shortOfRoom(r.group), NotesSetbacks: true, Halvings: r.pieces.halvings.Load(), RecheckRaises: !now.RaisesRechecked,
-		SharesStaging: true, CountsDeletion: true,
+		SharesStaging: true, CountsDeletion: true, HeedsFallbacks: true,
 	})
 }
 

@@ -56,7 +56,7 @@ func fitsQuery(answer *pb.Answer, query *pb.Query) bool {
 	case *pb.Query_ListReferences:
 		page := answer.References
 		return page != nil && len(page.Paths) == len(page.Packs) && !slices.ContainsFunc(page.Packs, malformedPack) &&
-			int(page.ChangesDone) <= len(op.ListReferences.GetChanges())
+			!slices.ContainsFunc(page.Fallbacks, malformedPack) && int(page.ChangesDone) <= len(op.ListReferences.GetChanges())
 	case *pb.Query_Census:
 		return answer.Counted != nil && !slices.ContainsFunc(answer.Counted.Schemes, func(s *block.Scheme) bool { return !block.ValidScheme(s) })
 	case *pb.Query_ListHeld:

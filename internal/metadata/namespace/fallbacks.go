@@ -120,6 +120,44 @@ func fallbackPlaces(rows *tables.Reader, wanted func(hash []byte) bool) (places 
 	return places
 }
 
+// fallbacksOf returns the fallbacks that have blocks which now lie in a pack.
+func fallbacksOf(rows *tables.Reader, id *blockpb.PackId) (packs []*blockpb.Pack) {
+	known := &blockRows{}
+	lies := func(b *blockpb.Block) bool {
+		row := known.get(rows, b.Sha256)
+		return row != nil && samePack(row.Pack, id)
+	}
+	eachFallback(rows, func(row *pb.Fallback) {
+		if slices.ContainsFunc(row.Pack.GetBlocks(), lies) {
+			packs = append(packs, withoutBlocks(row.Pack))
+		}
+	})
+	return packs
+}
+
+// errLost refuses a file that is knownLost. It is not damaged if fallbacks have all that it has lost, since the leader moves that again.
+func (s step) errLost(file *pb.File, subject, path string) *errs.Error {
+	damaged := errs.New(errs.Damaged, subject+" has lost more than its protection covers; nothing was applied", path)
+	if !s.heedsFallbacks || s.header.Fallbacks == 0 {
+		return damaged
+	}
+	lost := map[string]bool{}
+	for _, b := range file.Blocks {
+		if s.knownLost(&pb.File{Blocks: []*blockpb.Block{b}}) {
+			lost[string(b.Sha256)] = true
+		}
+	}
+	for _, place := range fallbackPlaces(s.rows, func(hash []byte) bool { return lost[string(hash)] }) {
+		if !beyondParity(place.Pack, s.stores.lost) {
+			delete(lost, string(place.Block.Sha256))
+		}
+	}
+	if len(lost) > 0 {
+		return damaged
+	}
+	return errs.New(errs.Unavailable, subject+" has first to be mended from an older copy; nothing was applied", path)
+}
+
 // countHeldFallbacks counts all that have a living block, since the rows cannot tell which have its only copy. No layout has them.
 func countHeldFallbacks(rows *tables.Reader, counted *pb.Counted, holder uint32, said *stores) {
 	known := &blockRows{}

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 func (b *rig) swapTo(nodes []uint32, old *blockpb.Pack, change *pb.Change) *pb.Result {
@@ -63,4 +65,27 @@ func TestWhatANodeHoldsIsListedWholeHoweverManyFallbacksItHas(t *testing.T) {
 	if packs != files || fallbacks != files {
 		t.Fatalf("%d packs and %d fallbacks are listed, want %d of each", packs, fallbacks, files)
 	}
+}
+
+func TestACopyIsDamagedOnlyIfItsFallbackIsLostTooOrItsEntryIsOld(t *testing.T) {
+	b, change := newRig(t), put("a", "x")
+	b.wantVersion(b.apply(b.request([]uint32{10, 11, 12}, change)), 1)
+	b.swapTo(nine(), b.packOf("a"), change)
+	for node := uint32(1); node <= 4; node++ {
+		b.tell(node, 2, false)
+	}
+	wantCopy := func(heeds bool, code string) {
+		t.Helper()
+		entry, copied := &pb.Entry{}, &varvepb.Change{Path: "b", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "a"}}}
+		b.must(entry.UnmarshalVT(b.stamp(b.request(nil, &pb.Change{Change: copied}))))
+		entry.HeedsFallbacks = heeds
+		data, _ := entry.MarshalVT()
+		b.wantCode(b.applyEntry(data).Error, code)
+	}
+	wantCopy(true, errs.Unavailable)
+	wantCopy(false, errs.Damaged)
+	for node := uint32(10); node <= 12; node++ {
+		b.tell(node, 2, false)
+	}
+	wantCopy(true, errs.Damaged)
 }

@@ -153,8 +153,8 @@ type step struct {
 	notesSetbacks bool
 	// sharesStaging is false for old entries too.
 	sharesStaging bool
-	// So is countsDeletion.
-	countsDeletion bool
+	// So are countsDeletion and heedsFallbacks.
+	countsDeletion, heedsFallbacks bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -201,7 +201,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	defer s.blocks.reset()
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
-	s.sharesStaging, s.countsDeletion = entry.SharesStaging, entry.CountsDeletion
+	s.sharesStaging, s.countsDeletion, s.heedsFallbacks = entry.SharesStaging, entry.CountsDeletion, entry.HeedsFallbacks
 	if entry.RecheckRaises {
 		s.recheckRaises()
 	}

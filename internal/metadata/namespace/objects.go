@@ -72,7 +72,7 @@ func (s step) gateReuse(change *pb.Change, inTransaction bool) *pb.Result {
 		err.SendBytes = true
 		return failed(err)
 	case s.knownLost(&pb.File{Blocks: change.Blocks}):
-		return failed(errs.New(errs.Damaged, "the source of %q has lost more than its protection covers; nothing was applied", path))
+		return failed(s.errLost(&pb.File{Blocks: change.Blocks}, "the source of %q", path))
 	case change.Reuse == pb.Reuse_REUSE_STAGED && !inTransaction && slices.ContainsFunc(change.Blocks, degraded):
 		// Only a transaction can wait for its packs to be mended, and this answer has the gateway make one.
 		return &pb.Result{TooLarge: true, Error: errs.New(errs.Unavailable, "%q has to be mended first; nothing was applied", path)}

@@ -31,6 +31,9 @@ func (q query) listReferences(asked *pb.ListReferences) *pb.References {
 		return q.allPacks(asked.FromPack)
 	}
 	page := q.packsOfFiles(asked)
+	if asked.GetFallbacksOf() != nil {
+		page.Fallbacks = fallbacksOf(q.rows, asked.FallbacksOf)
+	}
 	if page.More {
 		packs := uint64(0)
 		for l := range layouts(q.rows, nil) {

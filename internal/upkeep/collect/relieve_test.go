@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -112,4 +114,39 @@ func TestABlockComesBackThroughSeveralPacksThatWereLostInTurn(t *testing.T) {
 		r.awaitHolding(ns.Id, pack, holding{})
 	}
 	r.wantFiles(ns, files{"cited": data})
+}
+
+func TestACopyThatWaitsForAFallbackSucceedsOnceTheLeaderHasMovedItsBlock(t *testing.T) {
+	r, data := newRig(t), random(store.SmallBytes+4096)
+	ns := r.create("tiles", 4*store.SmallBytes)
+	r.commit(ns, files{"cited": data})
+	old, oldFiles := r.packOf(ns, "", "cited"), r.largeFiles()
+	r.endLease(ns, old)
+	reserved := r.propose(ns, &pb.Command{Op: &pb.Command_Reserve{Reserve: &pb.Reserve{LifeMs: 600_000, NeedBytes: uint64(len(data))}}})
+	fresh := &blockpb.Pack{Id: &blockpb.PackId{Lease: reserved.Lease.Id, Writer: 1, Number: 1}, Scheme: old.Scheme, Blocks: []*blockpb.Block{block.Describe(data)}}
+	must(t, r.packs.Write(t.Context(), ns.Id, fresh, append(make([]byte, 0, block.CodedBytes(old.Scheme, len(data))), data...)))
+	for path := range r.largeFiles() {
+		if !oldFiles[path] {
+			if err := rot(path); !errors.Is(err, fs.ErrNotExist) {
+				must(t, err)
+			}
+		}
+	}
+	r.propose(ns, &pb.Command{Op: &pb.Command_Swap{Swap: &pb.Swap{Packs: []*blockpb.Pack{fresh}, From: []*blockpb.PackId{old.Id}}}})
+	copied := func() bool {
+		p, err := r.gateway.Begin(t.Context(), gateway.Destination{Namespace: ns.Name}, 0)
+		must(t, err)
+		defer p.Close()
+		must(t, p.Add(&varvepb.Change{Path: "copy", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "cited"}}}, nil))
+		if _, err = p.Commit(&varvepb.CommitOptions{}); !errs.Is(err, errs.Unavailable) {
+			must(t, err)
+		}
+		return err == nil
+	}
+	if copied() {
+		t.Fatal("a file whose pack is lost was copied")
+	}
+	r.run(firstMeta, gatewayNode, nil)
+	r.eventually("the file can be copied", copied)
+	r.wantFiles(ns, files{"cited": data, "copy": data})
 }

@@ -165,7 +165,13 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		}
 		if len(lacking) == 0 || look == maxLooks {
 			if i := slices.IndexFunc(standings, unreadable); i >= 0 {
-				return page, errUnconfirmed(page.Paths[i], standings[i].Lost()), nil
+				lost := standings[i].Lost()
+				if lost {
+					if lost, err = w.lostForGood(ctx, asked, page.Packs[i]); err != nil {
+						return nil, nil, err
+					}
+				}
+				return page, errUnconfirmed(page.Paths[i], lost), nil
 			}
 			w.pages++
 			return page, nil, nil
@@ -174,6 +180,23 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 			return nil, nil, err
 		}
 	}
+}
+
+// lostForGood is false of a lost pack if a fallback may have its blocks, or if they have just moved on from one.
+func (w *walk) lostForGood(ctx context.Context, asked *pb.ListReferences, pack *blockpb.Pack) (bool, error) {
+	asked = asked.CloneVT()
+	asked.FallbacksOf = pack.Id
+	answer, _, err := w.Meta.Query(ctx, w.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}})
+	if err != nil {
+		return false, err
+	}
+	page := answer.References
+	for i, s := range w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Fallbacks, FewBytes) {
+		if !s.Lost() && len(s.Lacking(w.ns.Id)) <= int(page.Fallbacks[i].Scheme.Parity) {
+			return false, nil
+		}
+	}
+	return slices.ContainsFunc(page.Packs, func(named *blockpb.Pack) bool { return keyOf(named) == keyOf(pack) }), nil
 }
 
 func (w *walk) dropRead(page *pb.References) {
