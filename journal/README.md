@@ -207,6 +207,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug new. The last bytes of a dead peer cleared it of suspicion](bug-new-last-words.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
 - [Bug. A late `RevokeKey` by name revoked the name's next owner](bug-new-late-revocation-by-name.md)
+- [Bug. A write relied on the stores' reading for an earlier commit](bug-new-late-source.md)
 - [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
 - [Bug new. Each step of the search of a large folder planned its change again](bug-new-long-search-entries.md)
 - [Bug. `varve lost` left out a branch's own files](bug-new-lost-on-a-branch.md)
