@@ -35,3 +35,20 @@ The same command and machine, ac70e00 against a11d8e7:
 All six runs held, and no difference is beyond the ranges. These fixes are paid for by large and rare work, which that load does not have, and their entries give the figures:
 a large copy or upload has its shards [read back](bug-05-copies-of-lost-bytes.md), `ok-to-stop` [reads what the node holds](bug-new-ok-to-stop-goes-by-rows.md) from the other stores,
 and a snapshot's removal [waits for every replica](bug-21-removed-snapshot.md).
+
+## From 3.10 to 4.10
+
+The same again, 8a9f8f0 against 78023c6:
+
+| median (range) | before | after |
+| --- | --- | --- |
+| servers' CPU for a commit, µs | 1,871 (1,856 to 2,180) | 2,233 (2,170 to 2,382) |
+| messages for a commit | 4.5 | 7.3 |
+| small publish, p50, ms | 12.3 (12.2 to 13.2) | 12.9 (12.7 to 13.8) |
+| small publish, p99, ms | 27.1 (26.5 to 32.2) | 30.7 (27.9 to 38.0) |
+| copy, p50, ms | 18.0 (18.0 to 19.3) | 18.8 (18.5 to 20.2) |
+| read of a snapshot, p50, ms | 5.7 (5.6 to 6.0) | 6.4 (6.3 to 6.9) |
+
+All six runs did the 4,880 commits a second that were offered. The host was short of CPU during the first pair, which gives the top of each range, and the later build's run of that pair did not hold. The other five did.
+A commit takes 19% more CPU by the medians, and 9%, 20% and 16% more pair by pair. The likely reason is that [a second voter confirms every answer](bug-new-disputed-rows-are-read.md); the CPU was not divided among the fixes.
+Not measured: the highest load that holds, and heavy reading, of which every voter now does the work.

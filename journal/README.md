@@ -177,6 +177,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A large copy fails a condition that always held](bug-new-condition-on-a-copy-without-a-source.md)
 - [Bug. A copy of a console's cookie outlived signing out](bug-new-cookie-outlives-signing-out.md)
 - [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
+- [Bug. A copy was told `damaged` while a fallback had its file](bug-new-copy-from-a-fallback.md)
 - [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
 - [Bug. A later version could have an earlier time, and a date then named the wrong one](bug-new-crossed-times.md)
 - [Bug new. Tests of consensus failed in a crowd](bug-new-crowded-consensus.md)
