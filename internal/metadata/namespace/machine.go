@@ -154,7 +154,7 @@ type step struct {
 	// sharesStaging is false for old entries too.
 	sharesStaging bool
 	// So are these.
-	countsDeletion, shortSearches bool
+	countsDeletion, shortSearches, heedsFallbacks bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -202,6 +202,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	s.sharesStaging, s.countsDeletion, s.shortSearches = entry.SharesStaging, entry.CountsDeletion, entry.ShortSearches
+	s.heedsFallbacks = entry.HeedsFallbacks
 	if entry.RecheckRaises {
 		s.recheckRaises()
 	}
