@@ -8,10 +8,15 @@
 That holds for the shards of a namespace that is deleted or archived, for a replica that is deleted, archived or struck from its group, and for the folder of an earlier incarnation.
 A replica that has the seal in its own rows needs only the map. A node that is written off is not guarded, since that erases nothing.
 
-**The tests.** `TestNothingIsErasedOnTheWordOfOneOfTheRootsReplicas` and `TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing` failed without it. The guard of the earlier incarnation's folder has no test that fails without it.
+**The tests.** `TestNothingIsErasedOnTheWordOfOneOfTheRootsReplicas` and `TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing` failed without it. So did `TestATombstoneInOneReplicasArchiveErasesNothing` and `TestAnEarlierIncarnationsFolderIsNotDeletedOnTheMapsWord`.
 
 **The cost.** A question to each of the root's replicas where there was one to its leader, or none. Garbage waits while fewer than two of them have the entry and answer within 1.5 s, and so does a new replica on a node that still has a struck one of that group.
 Nothing on disk changes. `MapQuery.only_group` and three fields of `Reply` are new.
+
+## A replica that was kept went on serving
+
+At first the fix reopened [bug 21](bug-21-removed-snapshot.md). A replica that was struck, or had missed its namespace's seal, used to go as soon as its node's map said so. Now it stayed for as long as the root was out,
+and served what had been removed to a gateway whose map was old. It now answers such a read as if it were gone. `TestAReplicaThatIsKeptForWantOfTheRootServesNoVersion` failed without that.
 
 ## What is left
 

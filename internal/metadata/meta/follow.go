@@ -85,11 +85,15 @@ func (s *Server) dropIfSeconded(ctx context.Context, group uint64) error {
 	status, hosted := s.host.Status(group)
 	r := s.replica(group)
 	sealed := r != nil && r.now().SealIndex != 0 && isDeleted(s.maps.Map(), group)
-	unwanted := func(m *cluster.Map) bool { return isDeleted(m, group) || m.Left(group, status.Self) }
+	unwanted := func(m *cluster.Map) bool { return isUnwanted(m, group, status.Self) }
 	if hosted && !sealed && !NewClient(s.net, s.maps).RootSeconds(ctx, group, unwanted) {
 		return fmt.Errorf("the map has no use for the replica of group %x, which is kept until two of the root's replicas say so", group)
 	}
 	return s.drop(group)
+}
+
+func isUnwanted(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
+	return isDeleted(m, group) || m.Left(group, id)
 }
 
 func (s *Server) drop(group uint64) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/metapb"
@@ -135,6 +136,10 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 	if c.ThisReplica && query.Ref != "" {
 		if answer := namespace.AnswerIfWithdrawn(query, func(snapshot string) bool { return s.withdrawals.has(withdrawal{c.Group, snapshot}) }); answer != nil {
 			return answer, nil
+		}
+		// It is only kept until the root seconds the map, and nobody tells it of removals any more.
+		if status, _ := s.host.Status(c.Group); isUnwanted(s.maps.Map(), c.Group, status.Self) {
+			return nil, consensus.ErrNoGroup
 		}
 		if s.host.MayLack(c.Group, func(entry []byte) bool { return namespace.MayWithdraw(entry, query) }) {
 			return nil, errs.New(errs.Unavailable, "this replica has restarted, and has yet to catch up with what may have been removed")
