@@ -281,4 +281,5 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. One multipart upload is committed twice](bug-new-upload-completed-twice.md)
 - [New bug. A job that dies publishes half files if warnings are errors](bug-new-warnings-as-errors-publish-halves.md)
 - [Bug new. A leader piled up 40 s of work for its followers before it held anything back](bug-new-work-piled-up.md)
+- [Bug. One root replica's word erased a namespace](bug-new-wrong-root.md)
 - [Bug. Transactions that filled the cap with small files waited for each other for ever](bug-new-youngest-never-told.md)
