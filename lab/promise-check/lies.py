@@ -91,6 +91,7 @@ def about_a_namespace(rec, ns, role):
     refused = last(writes, lambda w: w["tries"] and w["id"] not in ledger and w.get("conds") and w["tries"][-1]["code"] == "conflict" and not w.get("keyed"))
     txn, own = acked(lambda w: "base" in w and len(w["tries"]) == 1 and not w.get("via")), {p["ref"] for p in rec["pins"] if p["write"]}
     yield retold("P1", refused, code="ok", version=1, replayed=False)
+    yield retold("P61", last(writes, lambda w: w.get("forbidden") == "P61" and w["tries"]), code="ok")
     yield misread("P1", "list", {"at": head + 1}, lambda r: not r["ref"])
     yield misread("P2", "get", damaged, lambda r: not r["ref"])
     yield misread("P5", "get", damaged, lambda r: r["ref"].startswith("v"))
