@@ -259,6 +259,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [New bug. ListObjectVersions gives what a branch has deleted as the latest](bug-new-s3-versions-of-a-branch.md)
 - [Simulation seed 120: a group that never elects again](bug-new-seed-120.md)
 - [Bug. A seed did not replay on a machine with fewer cores](bug-new-seed-replays-only-on-as-many-cores.md)
+- [New bug. A test's slow disk was slowed further by its neighbours](bug-new-seeks-stretched-by-neighbours.md)
 - [Bug. `varve serve` gave a reader's advice](bug-new-serve-gives-a-readers-advice.md)
 - [Bug. One key could take all of a namespace's holds](bug-new-shares-of-keys.md)
 - [Bug. A node that a short manifest had cost its replicas did not speak of damage](bug-new-short-manifest-unnamed.md)

@@ -12,8 +12,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 )
 
+// It is not parallel: on a crowded machine its neighbours stretch each seek of 8 ms to 50, and such a store rightly counts as silent.
 func TestStoresThatMustSeekForEachShardConfirmManyPacks(t *testing.T) {
-	t.Parallel()
 	r := newRig(t, 3)
 	var written []*blockpb.Pack
 	for range 400 {
