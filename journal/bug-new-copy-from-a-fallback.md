@@ -11,6 +11,9 @@ Before a gateway or a leader calls a pack lost, it looks up that pack's fallback
 **Tests.** `TestAFileThatOnlyAFallbackHasIsUnavailableToACopyAndNotDamaged` in `internal/fleet/admin`, and `TestACopyThatWaitsForAFallbackSucceedsOnceTheLeaderHasMovedItsBlock` in `internal/upkeep/collect`. Without the fix both are told `damaged`.
 `TestACopyIsDamagedOnlyIfItsFallbackIsLostTooOrItsEntryIsOld` in `internal/metadata/namespace` shows that older entries apply as they did.
 
+**The first fix** counted a fallback's known losses apart from those that its stores told of. With some of each, a file that was lost stayed `unavailable` to a copy for ever.
+They are now added up. `TestACopyIsDamagedIfItsFallbackHadOneLossKnownAndHasOthersSince` in `internal/fleet/admin`.
+
 **Cost.** A refusal for loss takes one more query, and a pass over the namespace's fallbacks. Where it cannot tell, it says `unavailable` of a file that is lost: while another block of the same pack has a fallback,
 and for a large copy or rollback, which the log refuses before any store is asked, if the fallback's shards have rotted too.
 Format: `Entry.heeds_fallbacks`, 3 bytes in each entry. One without it applies as before. Protocol: `ListReferences.fallbacks_of` and `References.fallbacks`.

@@ -152,3 +152,17 @@ func TestAFileThatOnlyAFallbackHasIsUnavailableToACopyAndNotDamaged(t *testing.T
 		})
 	}
 }
+
+func TestACopyIsDamagedIfItsFallbackHadOneLossKnownAndHasOthersSince(t *testing.T) {
+	r := newRig(t)
+	old := r.publish("cited")
+	r.lose(old, 0)
+	r.propose(&pb.Command{Op: &pb.Command_Report{Report: &pb.Report{Names: block.NameOf(r.ns.Id, old, old.Shards[0]).Append(nil)}}})
+	r.lose(r.supersede("cited", old), 0, 1, 2)
+	for i, want := range []string{errs.Unavailable, errs.Damaged} {
+		r.lose(old, 1+i)
+		if err := r.commitChange(&varvepb.Change{Path: "copy", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "cited"}}}); !errs.Is(err, want) {
+			t.Errorf("with %d of the fallback's three shards lost, the copy is told %v, and a read %v", 2+i, err, r.read("cited"))
+		}
+	}
+}

@@ -41,6 +41,9 @@ func (s *Standing) Readable() bool { return s.sound.count() >= int(s.pack.Scheme
 // Lost reports whether it was known beforehand that too many shards are gone for good.
 func (s *Standing) Lost() bool { return s.lost.count() > int(s.pack.Scheme.Parity) }
 
+// Gone is Lost with the lacking shards counted too, for a pack whose rows are told of no loss.
+func (s *Standing) Gone() bool { return (s.lost | s.lacking).count() > int(s.pack.Scheme.Parity) }
+
 // Lacking returns the shards that their stores do not have, or know to be corrupt.
 func (s *Standing) Lacking(namespace uint64) (names []block.ShardName) {
 	for i, shard := range s.pack.Shards {

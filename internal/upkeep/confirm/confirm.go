@@ -191,8 +191,8 @@ func (w *walk) lostForGood(ctx context.Context, asked *pb.ListReferences, pack *
 		return false, err
 	}
 	page := answer.References
-	for i, s := range w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Fallbacks, FewBytes) {
-		if !s.Lost() && len(s.Lacking(w.ns.Id)) <= int(page.Fallbacks[i].Scheme.Parity) {
+	for _, s := range w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Fallbacks, FewBytes) {
+		if !s.Gone() {
 			return false, nil
 		}
 	}
