@@ -56,6 +56,8 @@ Any replica whose header had a seal told the root to delete the namespace, and t
 
 Such a leader's `not_found` was refused for want of a second, and then got out all the same when the replicas were asked themselves. In a group that is led, one replica's rows that have something removed now
 make the read `unavailable` if another still serves it. `TestOneReplicaDoesNotSayThatANamespaceIsDeletedWhileTheOthersHaveIt` failed without that.
+It was still believed in an outage, and when no other replica answered. Now it takes two, but for the only replica that is heard in an outage, and one that has been told of the removal.
+`TestOneReplicasSealIsNotBelievedWhileAnotherCouldSecondIt` failed without that. The cost: a read of what is really removed may be `unavailable` where it was `not_found`, and in an outage may wait 1 s for the others.
 
 A shard of a living namespace already needed the word of two replicas before it was erased. [A copy's word](bug-new-copies-outvote.md#a-crash-ended-the-dispute) no longer counts in a dispute.
 
@@ -64,6 +66,6 @@ A shard of a living namespace already needed the word of two replicas before it 
 - **A replica that is alone.** In an outage snapshots and versions are read on one replica's word, as P37 demands, and a group of one voter has no other. Nothing can close that.
   `TestTheLastReplicaInAnOutageServesNoWrongRows` is expected to fail, as the known bug `wrong-rows`. If two replicas of five are left, their answers are not compared either. A leader that is unaided is alone too.
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other. To refuse a copy's word would stop a group that has just mended itself and lost its third voter.
-- **Not tried: the root.** Its results and its map go by one replica until the next comparison. A wrong tombstone there has a namespace's replicas dropped and its shards erased. Any node passes the map on, so to ask a second voter before erasing would not save the rows:
-  each change would need a second before it left the root. `TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing` is expected to fail, as the known bug `wrong-root`.
-- **Not tried:** what repair, `status` and `ok-to-stop` read. These go by one replica too.
+- **The root.** Its results and its map go by one replica, though [nothing is erased on that](bug-new-wrong-root.md).
+- **Not tried:** what repair, `status`, `ok-to-stop` and `node rm` read. These go by one replica too. To second them as a client's reads are would refuse the very `node rm` that ends a dispute.
+  They would have to act on what any of two replicas lists, which is possible.
