@@ -13,8 +13,23 @@ The first commit's loss is [in flight](bug-03-old-receipts.md). For the second i
 **Cost.** Such a write takes one more round, and a second reading if its ref moves. It is then `unavailable` if any file of its source is damaged.
 No new field: up to format 3.10 such a write had `asked_head` only if a source slid, and was then overtaken by any commit already.
 
+## A small copy or move from the newest version
+
+**Fix.** It brings the head from before its question, and is overtaken if it would take a file that is younger. Writes to other paths do not matter, and it still joins batches.
+It is then spilled, and that spill asks again whenever it comes to copy another file, and holds the writers of its paths meanwhile, as a rollback does. So it ends however hot its source is.
+
+**Tests.** `TestACopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit` in `internal/gateway`, which was the expected failure, and `TestCopiesAndMovesOfAHotFileEndAndItsWritersDoNotFail`, which guards against starving.
+In `namespace`, `late_source_test.go` and `TestSeededSpillsThatWatchTheirCopies`.
+
+**Cost.** New fields, which entries up to format 3.10 lack: `copies_head` in a `Commit`, and `watches_copies` in a `Transaction`. Every such copy takes one more query.
+One that is overtaken takes several more rounds, and may wait behind large commits. The writers of its paths may wait for one question, which a hung disk can stretch to 5 minutes.
+
 ## Still open
 
-`late-source`. A commit that copies or moves from the newest version, and the second attempt of any overtaken write, still take a late file on its own commit's reading. So would a copy from a date that a clock, set back just then, makes name a newer version.
-It takes a commit that has itself been acknowledged on lost bytes. `TestACopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit` shows it.
-To ask again until nothing has come never ends in a busy folder. Left to try: treat every copy as a rollback, which brings its head, is spilled when overtaken, and holds its source's writers for one question. That needs a new field, and takes copies out of batches.
+`late-source`. It takes a commit that has itself been acknowledged on lost bytes. `TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit` shows the first of these, which still take a late file on its own commit's reading. The others are known from reading.
+
+| What | Why the same rule does not serve | Left to try |
+| --- | --- | --- |
+| A small commit that reads `~0` or a date, with any copy from the newest version beside it | A spill is refused whenever such a ref moves to other files, so a copy of a hot file would never end. | Plan a spill's `~0` as the newest version, but keep its fingerprint. |
+| The second attempt of a write to a branch or transaction, or of a commit from `~N` | Nothing holds the source's writers, and to ask until nothing has come never ends in a busy folder. | Let a lease hold them for one question. |
+| A copy or move with too many bytes or files for one question | Its last question may take minutes, and its folder's writers must not fail (P98). | Have the log list the late paths, and ask about those alone while writers wait. |

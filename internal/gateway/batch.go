@@ -261,7 +261,7 @@ func (p *Publish) small() bool {
 // commitInBatch makes a small publish's first attempt. It returns nothing if the publish is to go on by itself, which
 // is how all that is rare is dealt with: a refusal by the gate, a block that must be sent, a wait for a large commit.
 func (p *Publish) commitInBatch(r *request, options *varvepb.CommitOptions) (*pb.Result, error) {
-	commit := &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Options: options, Call: p.to.Call, Attempt: p.to.Attempt}
+	commit := &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Options: options, Call: p.to.Call, Attempt: p.to.Attempt, CopiesHead: p.asked.copiesHead}
 	m := &member{ns: p.ns, grounds: p.grounds, command: &pb.Command{Request: r.id, Op: &pb.Command_Commit{Commit: commit}}}
 	if p.upload != nil && p.upload.filled > 0 {
 		m.upload = p.upload

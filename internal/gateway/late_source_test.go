@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -68,8 +72,61 @@ func TestAWriteToABranchFromTheNewestVersionReadsWhatHasComeThereSince(t *testin
 
 func TestACopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
 	t.Parallel()
+	for name, change := range map[string]*varvepb.Change{
+		"copy": copyOf("d/z", "e/z", false), "move": copyOf("d/z", "e/z", true), "folder": copyOfFolder("d/", "", "e/"),
+	} {
+		for _, rots := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " ", rots), func(t *testing.T) {
+				t.Parallel()
+				r, data := newCopiesRig(t), random(wholeBlock)
+				r.put(Destination{}, "d/z", random(100))
+				if err := r.afterLateCommit("", change.CloneVT(), data, rots); !rots {
+					must(t, err)
+					r.wantFile("e/z", data)
+				} else if !errs.Is(err, errs.Damaged) && !errs.Is(err, errs.Unavailable) {
+					t.Fatalf("got %v, for a copy of a file that had rotted before it was asked for", err)
+				}
+			})
+		}
+	}
+}
+
+func TestCopiesAndMovesOfAHotFileEndAndItsWritersDoNotFail(t *testing.T) {
+	t.Parallel()
+	r := newCopiesRig(t)
+	r.put(Destination{}, "hot", random(100))
+	var writing, copying sync.WaitGroup
+	var done atomic.Bool
+	for range 4 {
+		writing.Go(func() {
+			for !done.Load() && !t.Failed() {
+				_, err := r.publish(Destination{}, nil, &pb.Change{Change: putOf("hot")}, Whole{bytes.NewReader(random(100))})
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	for i := range 4 {
+		copying.Go(func() {
+			for range 10 {
+				// One of them moves the file away, until it is next written.
+				_, err := r.publish(Destination{}, nil, &pb.Change{Change: copyOf("hot", fmt.Sprint("copy", i), i == 0)}, nil)
+				if err != nil && !errs.Is(err, errs.NotFound) {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	copying.Wait()
+	done.Store(true)
+	writing.Wait()
+}
+
+func TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+	t.Parallel()
 	r := newCopiesRig(t)
 	r.put(Destination{}, "d/z", random(100))
-	knownbug.Expect(t, "late-source", r.afterLateCommit("", copyOf("d/z", "copy", false), random(wholeBlock), true) == nil,
-		"a copy is acknowledged on the stores' word about the commit that has just replaced its source, which is older than the copy's request")
+	knownbug.Expect(t, "late-source", r.afterLateCommit("", copyOfFolder("d/", "~0", "e/"), random(wholeBlock), true) == nil,
+		"a copy from ~0 is acknowledged on the stores' word about the commit that has just replaced its source, which is older than the copy's request")
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// What a rollback names, or a copy from ~1, depends on when it applies. So it tells the log when the stores were asked, and is turned away
+// What a rollback or a copy names depends on when it applies. So it tells the log when the stores were asked, and is turned away
 // if it may have come to name other files. Its second attempt cannot be overtaken: a commit is spilled, and a write to a transaction, or from
 // such a source, has the stores read all that it could name.
 
@@ -20,22 +20,37 @@ import (
 type moment struct {
 	head  *uint64
 	stamp []byte
+	// copiesHead keeps no commit out of a batch.
+	copiesHead *uint64
 }
 
 func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
 
 func slides(c *pb.Change) bool { return namespace.Slide(c) > 0 }
 
+func copiesNewest(c *pb.Change) bool {
+	return c.Change.GetCopy() != nil && c.Change.GetCopy().FromRef == ""
+}
+
 // noteMoment comes before the question about some changes.
 func (p *Publish) noteMoment(changes []*pb.Change) error {
 	restores := slices.ContainsFunc(changes, isRestore)
 	moves := p.to.Transaction != "" && slices.ContainsFunc(changes, namespace.MayMove)
-	if restores && p.to.Transaction == "" || moves || slices.ContainsFunc(changes, slides) {
+	follows := restores && p.to.Transaction == "" || moves || slices.ContainsFunc(changes, slides)
+	// A spill would be refused whenever a ref that it reads moved to other files.
+	copies := p.to.Transaction == "" && slices.ContainsFunc(changes, copiesNewest) && !slices.ContainsFunc(changes, namespace.MayMove)
+	if follows || copies {
 		answer, err := p.g.ask(p.ctx, p.ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
 		if err != nil {
 			return err
 		}
-		p.asked.head = new(answer.GetDescription().GetHead())
+		head := answer.GetDescription().GetHead()
+		if follows {
+			p.asked.head = &head
+		}
+		if copies {
+			p.asked.copiesHead = &head
+		}
 	}
 	if !restores || p.to.Transaction == "" {
 		return nil

@@ -256,7 +256,8 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 		p.upload.dropIntake()
 	}
 	if !spills {
-		piece.Options = options
+		// A large commit does not watch its copies: its question is too long for the writers of its sources to wait for.
+		piece.Options, piece.CopiesHead = options, p.asked.copiesHead
 		result, err := p.send(piece, r)
 		// A spill would be refused whenever its source slid to other files.
 		if result.GetOvertaken() && (p.to.Transaction != "" || slices.ContainsFunc(piece.Changes, slides)) {

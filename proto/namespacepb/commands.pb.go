@@ -768,8 +768,11 @@ type Commit struct {
 	Awaited bool `protobuf:"varint,195,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// For a rollback, or a source such as ~1: the head, and its transaction's stamp, from before the stores were asked.
 	// It is `overtaken` if it may have come to name other files. Entries of format 2.10 have neither.
-	AskedHead     *uint64 `protobuf:"varint,345,opt,name=asked_head,json=askedHead,proto3,oneof" json:"asked_head,omitempty"`
-	AskedStamp    []byte  `protobuf:"bytes,346,opt,name=asked_stamp,json=askedStamp,proto3" json:"asked_stamp,omitempty"`
+	AskedHead  *uint64 `protobuf:"varint,345,opt,name=asked_head,json=askedHead,proto3,oneof" json:"asked_head,omitempty"`
+	AskedStamp []byte  `protobuf:"bytes,346,opt,name=asked_stamp,json=askedStamp,proto3" json:"asked_stamp,omitempty"`
+	// For a small commit that copies from the newest version: the head from before the stores were asked. It is `overtaken` if it takes a later file.
+	// In a spill's piece it sets `watches_copies`. Entries up to format 3.10 lack it.
+	CopiesHead    *uint64 `protobuf:"varint,490,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +896,13 @@ func (x *Commit) GetAskedStamp() []byte {
 		return x.AskedStamp
 	}
 	return nil
+}
+
+func (x *Commit) GetCopiesHead() uint64 {
+	if x != nil && x.CopiesHead != nil {
+		return *x.CopiesHead
+	}
+	return 0
 }
 
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
@@ -5651,7 +5661,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
 	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xa4\x04\n" +
+	"\x02op\"\xdb\x04\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -5669,9 +5679,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"asked_head\x18\xd9\x02 \x01(\x04H\x01R\taskedHead\x88\x01\x01\x12 \n" +
 	"\vasked_stamp\x18\xda\x02 \x01(\fR\n" +
-	"askedStampB\x0f\n" +
+	"askedStamp\x12%\n" +
+	"\vcopies_head\x18\xea\x03 \x01(\x04H\x02R\n" +
+	"copiesHead\x88\x01\x01B\x0f\n" +
 	"\r_seek_versionB\r\n" +
-	"\v_asked_headJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\v_asked_headB\x0e\n" +
+	"\f_copies_headJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +

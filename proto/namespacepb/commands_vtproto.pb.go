@@ -369,6 +369,10 @@ func (m *Commit) CloneVT() *Commit {
 		copy(tmpBytes, rhs)
 		r.AskedStamp = tmpBytes
 	}
+	if rhs := m.CopiesHead; rhs != nil {
+		tmpVal := *rhs
+		r.CopiesHead = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3092,6 +3096,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CopiesHead != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CopiesHead))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.SeekVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeekVersion))
@@ -8953,6 +8964,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.SeekVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeekVersion))
 	}
+	if m.CopiesHead != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CopiesHead))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13026,6 +13040,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SeekVersion = &v
+		case 490:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesHead", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CopiesHead = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1909,7 +1909,9 @@ type Transaction struct {
 	WatchesSources bool   `protobuf:"varint,355,opt,name=watches_sources,json=watchesSources,proto3" json:"watches_sources,omitempty"`
 	WaitsForTwins  bool   `protobuf:"varint,356,opt,name=waits_for_twins,json=waitsForTwins,proto3" json:"waits_for_twins,omitempty"`
 	// Set once a spill that watches its sources has one.
-	Sources       *Sources `protobuf:"bytes,357,opt,name=sources,proto3" json:"sources,omitempty"`
+	Sources *Sources `protobuf:"bytes,357,opt,name=sources,proto3" json:"sources,omitempty"`
+	// For the spill of a small commit. It asks the stores again if it comes to copy another file, as a rollback does.
+	WatchesCopies bool `protobuf:"varint,491,opt,name=watches_copies,json=watchesCopies,proto3" json:"watches_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2152,6 +2154,13 @@ func (x *Transaction) GetSources() *Sources {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *Transaction) GetWatchesCopies() bool {
+	if x != nil {
+		return x.WatchesCopies
+	}
+	return false
 }
 
 // Sources are the refs that a spill reads and that may come to name another version, or none.
@@ -3193,7 +3202,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
-	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\"\xef\b\n" +
+	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\"\x97\t\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -3226,7 +3235,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\x12(\n" +
 	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
 	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\x123\n" +
-	"\asources\x18\xe5\x02 \x01(\v2\x18.varve.namespace.SourcesR\asources\"9\n" +
+	"\asources\x18\xe5\x02 \x01(\v2\x18.varve.namespace.SourcesR\asources\x12&\n" +
+	"\x0ewatches_copies\x18\xeb\x03 \x01(\bR\rwatchesCopies\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +

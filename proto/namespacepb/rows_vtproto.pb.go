@@ -578,6 +578,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.WatchesSources = m.WatchesSources
 	r.WaitsForTwins = m.WaitsForTwins
 	r.Sources = m.Sources.CloneVT()
+	r.WatchesCopies = m.WatchesCopies
 	if rhs := m.Pinned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2591,6 +2592,18 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WatchesCopies {
+		i--
+		if m.WatchesCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Sources != nil {
 		size, err := m.Sources.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4551,6 +4564,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.Sources != nil {
 		l = m.Sources.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WatchesCopies {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9924,6 +9940,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 491:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchesCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WatchesCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,7 +38,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return failed(err)
 	case len(p.edits) == 0 && !slices.ContainsFunc(commit.Changes, restores):
 		return failed(errNothingToCommit())
-	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead)):
+	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead)):
 		return refuseOvertaken()
 	case s.holdsUp(p.eachPath):
 		return failed(errHeldUp())

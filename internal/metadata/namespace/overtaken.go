@@ -14,8 +14,8 @@ import (
 // A rollback names only the files that differ, and the stores read only those (rule 3). If another write overtakes it, it comes
 // to put back a file that nobody has read. So the log takes no answer of the stores' that is older than such a write.
 //
-// A copy is nearly safe from that: a file that comes late to its source has been read or received for its own commit, though perhaps
-// before the copy was asked for. But a source such as ~1 slides to another old version with every commit.
+// A file that comes late to a copy's source has been read or received for its own commit, but perhaps before the copy was asked for.
+// And a source such as ~1 slides to another old version with every commit.
 
 func refuseOvertaken() *pb.Result {
 	return &pb.Result{Overtaken: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
@@ -72,6 +72,9 @@ func (p *plan) restoresUnasked(head *uint64) bool {
 	return false
 }
 
+// copiesUnasked reports whether a plan copies a file that was made after a version, which is nil if any will do.
+func (p *plan) copiesUnasked(head *uint64) bool { return head != nil && p.lastCopied > *head }
+
 // Stamp differs after any write to a client's transaction that is not at work on a job.
 func Stamp(lease *pb.Lease) []byte {
 	t := lease.GetTransaction()
@@ -79,7 +82,7 @@ func Stamp(lease *pb.Lease) []byte {
 	return sum[:]
 }
 
-// noteOvertaken follows the writing of an intent that puts back a file, at a path where the staged commit had none.
+// noteOvertaken follows the writing of an intent that puts back a file, at a path where the staged commit had none, or that copies another.
 func noteOvertaken(l *pb.StagedCommit) { l.Overtaken = l.AskedIndex != 0 }
 
 // holding reports whether the staged commit has been overtaken, and keeps what it has claimed as it is while it asks again. Else

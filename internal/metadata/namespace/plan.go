@@ -40,6 +40,8 @@ type plan struct {
 	edits map[string]*edit
 	// changeID is that of the change being planned.
 	changeID []byte
+	// lastCopied is the version that made the youngest file that it copies.
+	lastCopied uint64
 
 	started, room, promised int
 	// bytes is about what the edits will write.
@@ -236,6 +238,7 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 	if err := p.reuse(path, to, file, change.IfVersion); err != nil {
 		return err
 	}
+	p.lastCopied = max(p.lastCopied, file.Birth)
 	p.edits[to].moved = change.GetCopy().Move && p.movesFromBase(path, file)
 	return nil
 }

@@ -150,7 +150,7 @@ func (s step) replanChange(lease *pb.Lease, c *pb.Change, path string) error {
 	}
 	target := targetPath(c.Change, path)
 	l := s.header.StagedCommit
-	unasked := l.GetAskedIndex() != 0 && restores(c) && !s.wrote(lease.Id, c.Id, target)
+	unasked := l.GetAskedIndex() != 0 && (restores(c) && !s.wrote(lease.Id, c.Id, target) || lease.Transaction.WatchesCopies && c.Change.GetCopy() != nil)
 	s.takeBack(lease, c.Id, path, target)
 	p, err := s.planPath(c, path)
 	if err != nil {

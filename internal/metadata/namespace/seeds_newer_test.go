@@ -42,13 +42,22 @@ func TestRandomHistoriesWithTheFieldsOfFormat4(t *testing.T) {
 	}
 }
 
+// In these every spill watches its copies, and so must publish no file about which the stores were not asked.
+func TestSeededSpillsThatWatchTheirCopies(t *testing.T) {
+	runSeeds(t, func(s *sim) {
+		s.newer = drawNewer(s)
+		s.newer.watches, s.newer.watchesCopies = true, true
+	})
+}
+
 // newer is what a seed needs in order to draw and judge those fields.
 type newer struct {
 	// Each happens at one entry in so many, or with 0 never.
 	leaderChanges, roomEnds, halves int
 	recheckFrom                     uint64
 	// watches is for the fields of seeds_sources_test.go.
-	watches bool
+	watches       bool
+	watchesCopies bool
 
 	clock, clockIndex uint64
 	short             bool
@@ -128,6 +137,9 @@ func (s *sim) dress(command *pb.Command) {
 		// Only a waiter can be told that its job has found no room.
 		commit := op.Commit
 		commit.Awaited = commit.Transaction != ""
+		if n.watchesCopies && s.open[commit.Transaction].isSpill() {
+			commit.CopiesHead = new(s.newest())
+		}
 		if commit.Transaction == "" && !slices.ContainsFunc(commit.Changes, recursive) && len(commit.Call) == 0 && s.oneIn(3) {
 			commit.Call = []byte{oneOf[byte](s, 1, 2)}
 			commit.Attempt = oneOf(s, nil, &pb.Attempt{First: true}, &pb.Attempt{First: true, ResentAs: "today"}, &pb.Attempt{Reply: []byte{1}})
@@ -313,10 +325,18 @@ func (s *sim) wordOn(waiting *pb.Command) *word {
 
 // wouldPutBack returns the old files that a transaction's commit would publish just now, and that depend on the head.
 func (s *sim) wouldPutBack(t *modelTxn, onConflict string) files {
-	if t.isSpill() {
+	if t.isSpill() && !s.newer.watchesCopies {
 		return putBackBy(s.asOneCommit(t, s.newest()).edits)
 	}
 	putBack := files{}
+	if t.isSpill() {
+		for path, e := range s.asOneCommit(t, s.newest()).edits {
+			if e.file != nil {
+				putBack[path] = e.file
+			}
+		}
+		return putBack
+	}
 	for path, e := range s.resolve(t, onConflict).edits {
 		if _, written := t.edits[path]; !written && e.file != nil {
 			putBack[path] = e.file

@@ -19,7 +19,7 @@ type Question struct {
 	Transaction       string
 	// Unread is set for the first question. Ours then says that the commit may also put back files of its base.
 	Unread, Ours bool
-	// Restores, in the second, says that it may have come to put back more files since the first, as others overwrote them.
+	// Restores, in the second, says that it may have come to put back or copy more files since the first, as others overwrote them.
 	Restores bool
 }
 
@@ -39,7 +39,7 @@ func Questions(rows *tables.Reader) (open []Question) {
 		case t.GetUnreadIndex() != 0 && len(t.Jobs) == 0:
 			open = append(open, Question{Lease: id, AskedIndex: t.UnreadIndex, Transaction: t.Ref, Unread: true, Ours: t.OnConflict == "ours"})
 		case l.GetLease() == id && awaitsVouch(l):
-			open = append(open, Question{Lease: id, AskedIndex: l.AskedIndex, Transaction: t.GetRef(), Restores: t.GetRestores()})
+			open = append(open, Question{Lease: id, AskedIndex: l.AskedIndex, Transaction: t.GetRef(), Restores: t.GetRestores() || t.GetWatchesCopies()})
 		}
 	}
 	return open
