@@ -24,6 +24,17 @@ In `namespace`, `late_source_test.go` and `TestSeededSpillsThatWatchTheirCopies`
 **Cost.** New fields, which entries up to format 3.10 lack: `copies_head` in a `Commit`, and `watches_copies` in a `Transaction`. Every such copy takes one more query.
 One that is overtaken takes several more rounds, and may wait behind large commits. The writers of its paths may wait for one question, which a hung disk can stretch to 5 minutes.
 
+A namespace's spills go one at a time, so copies and moves of files that are written without pause end at about 35 a second in all. Here are six nodes on four crowded cores, with four such writers of one file, in one run of 8 s each:
+
+| Copiers | Copies made, before and after | Median wait | Longest wait |
+| --- | --- | --- | --- |
+| 2 | 726, 155 | 20 ms, 96 ms | 0.1 s, 0.3 s |
+| 32 | 13,547, 263 | 18 ms, 1.2 s | 0.1 s, 1.5 s |
+| 300 | 38,153, 895 | 57 ms, 1.0 s | 0.8 s, 11.5 s |
+
+The file's writers made 14% to 48% fewer commits. Large commits share that queue, and with 256 in it the next is `overloaded`, which a plain HTTP caller must try again.
+None failed through the Go client, with up to 1,200 copiers, nor with the leader or a gateway killed or paused. A copy from a numbered version is not overtaken, and S3's copies are as fast as they were.
+
 ## Still open
 
 `late-source`. It takes a commit that has itself been acknowledged on lost bytes. `TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit` shows the first of these, which still take a late file on its own commit's reading. The others are known from reading.
