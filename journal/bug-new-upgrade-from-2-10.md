@@ -14,3 +14,4 @@ Node by node, 14 writes in 524 failed. And 600 logs of ac70e00's seeded model, 1
 **Cost.** This upgrade needs all nodes stopped together, and cannot be undone. As before, a `formats` record that has rotted is written anew by whichever build meets it, so that alone would let ac70e00 open a newer folder.
 
 **Again, for 4.10.** Fixes since 8a9f8f0 added more such fields, so the format is 4.10 and the wire version 3. Folders of 2.10 and of 3.10 are taken over in the same way, at the same cost, and both tests run for both.
+By hand, ten nodes of each of ac70e00 and 8a9f8f0 were killed under load and started with this build. All read back, and 300 logs of each build's seeded model gave the same rows.
