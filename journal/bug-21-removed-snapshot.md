@@ -35,6 +35,8 @@ The Go and Python clients end a removal's doubt by sending it again. The promise
 **What is left**, each only at a gateway that is cut off with that replica. What is served is always what the snapshot held, since its name is never given again.
 - A replica that has been replaced (after a minute) or written off (after ten) is not waited for. It cannot be told from a dead one, and to wait for those would be to need an operator after every loss, against P39.
   Nor can it give up by itself after a time, for then the last replica of a group would stop serving its snapshots too, against P37. So P28, P37 and P39 cannot all hold here, and this way no byte is wrong and none out of reach.
+  The promise check met this (P28, seed 8205, `cut_zone`), and fails when it does. A zone was cut off with the namespace's leader, whose replica was replaced 10 s later, by that check's short timers. Within about a second a snapshot
+  was removed, in 45 ms, and a gateway in that zone listed it. The node was written off 4 s after its replacement, so a removal that waited until then would have spared this run, but not a longer cut. That was not tried: the map forgets a replica that has left.
 - The paused original of a copied node is not told, since its copy answers.
 - A reader who gives the ID of a deleted namespace that never had a snapshot is served. Either the removal or the read must pay, and both were tried and undone.
   *The removal waits there too.* With one replica dead, every `ns rm` and `DeleteBucket` then ends in `unknown` until that is written off, ten minutes later, since a deleted namespace's replicas are not replaced.
