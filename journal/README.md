@@ -227,6 +227,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A rollback puts back a file that its stores were never asked about](bug-new-overtaken-rollback.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
 - [Bug. A download gave a file's name to another's bytes](bug-new-partial-files.md)
+- [New bug. A test closed the transport under a call of its own](bug-new-passenger-left-behind.md)
 - [Bug. A read error that passed counted as a lost disk](bug-new-passing-error-counts-as-a-lost-disk.md)
 - [Bug. A read error that passes condemns a replica](bug-new-passing-read-error.md)
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)

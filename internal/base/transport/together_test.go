@@ -44,9 +44,12 @@ func TestAPassengerLeavesWithTheNextWriteOrElseAfterItsWait(t *testing.T) {
 
 			first := p.timeOfCall(kindEcho, Passenger{Raw("read"), passengerWait})
 			time.Sleep(passengerWait / 2)
-			p.timeOfCall(kindEcho, Passenger{Raw("read"), passengerWait})
+			second := p.timeOfCall(kindEcho, Passenger{Raw("read"), passengerWait})
 			if took := <-first; took != passengerWait {
 				t.Errorf("a passenger with only another for company took %v", took)
+			}
+			if took := <-second; took != passengerWait/2 {
+				t.Errorf("the passenger that left with it took %v", took)
 			}
 		}
 	})
