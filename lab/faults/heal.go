@@ -36,7 +36,7 @@ func (n *nemesis) heal() {
 	for _, node := range n.where(func(m *member) bool { return m.leaving || m.staying }) {
 		n.await("the end of the drain of "+node, func() error { return n.endDrain(node) })
 	}
-	n.await("every node to serve, and good health", n.checkServing)
+	n.await("every node to serve, and good health", func() error { return errors.Join(n.removeLateJoiners(), n.checkServing()) })
 	for _, node := range n.where(func(m *member) bool { return present(m) && m.since.rotten }) {
 		n.awaitScrubs(node)
 	}
@@ -162,11 +162,28 @@ func (n *nemesis) remove(node string) error {
 		return errors.Join(errors.New("it is still a member"), refusal, err)
 	}
 	n.watch.RemoveGateway(node)
+	n.edit(node, func(m *member) { m.since.mayJoin = m.running && m.leaving && m.since.emptied })
 	n.end(operator, byKill, node)
 	n.heedEndings()
 	n.must(n.site.Wipe(node))
 	n.noteBack(node)
 	n.edit(node, func(m *member) { *m = member{Node: m.Node, retired: true, removing: true, since: m.since} })
+	return nil
+}
+
+// removeLateJoiners removes, once, an empty disk that joined under a drained node's name between that node's removal and the
+// end of its process, as any empty disk may. A record that is still draining is the old one, which must never come back.
+func (n *nemesis) removeLateJoiners() error {
+	for _, node := range n.where(func(m *member) bool { return m.since.mayJoin }) {
+		status, err := n.status()
+		if err == nil && slices.ContainsFunc(status.Nodes, func(m client.Node) bool { return m.Name == node && !m.Draining }) {
+			n.say(operator, "the empty disk of %s has joined after its removal", node)
+			err = n.remove(node)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

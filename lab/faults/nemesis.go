@@ -76,6 +76,8 @@ type sinceHealing struct {
 	fragile bool
 	// badLog says that its Raft log has rotted, or lay on a disk whose reads failed.
 	badLog bool
+	// emptied says that it was wiped, and mayJoin that it then ran while it was removed, so that its empty disk may have joined after.
+	emptied, mayJoin bool
 }
 
 func (n *nemesis) locked(do func()) {
@@ -207,7 +209,8 @@ func (n *nemesis) heedEndings() {
 			continue
 		}
 		byDisk := strings.Contains(e.Why, syscall.EIO.Error()) || strings.Contains(e.Why, syscall.ENOSPC.Error())
-		excused := m.removing && strings.Contains(e.Why, "removed") || m.since.fragile && byDisk && strings.HasPrefix(e.Why, "cannot start: ")
+		fragile := m.since.fragile || m.since.failed && e.NeverServed
+		excused := m.removing && strings.Contains(e.Why, "removed") || fragile && byDisk && strings.HasPrefix(e.Why, "cannot start: ")
 		n.say(e.Node, "has ended: %s", e.Why)
 		if e.Panicked || !excused {
 			n.fail(fmt.Errorf("node %s panicked or ended unasked: %s", e.Node, e.Why))

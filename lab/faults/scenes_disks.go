@@ -7,6 +7,7 @@ import (
 func (s *scene) wipe(node string) {
 	s.say(s.name, "wipe %s", node)
 	s.must(s.site.Wipe(node))
+	s.edit(node, func(m *member) { m.since.emptied = true })
 	s.locked(func() { s.result.Wipes++ })
 }
 

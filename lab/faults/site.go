@@ -77,6 +77,8 @@ type Ending struct {
 	Panicked bool
 	// UnreadableLog says that the panic was Raft's way to report that, and has stopped only one replica.
 	UnreadableLog bool
+	// NeverServed says that its process ended before it first served. A site that cannot tell leaves it false.
+	NeverServed bool
 	// Why is its error, or the panic with its stack.
 	Why string
 }

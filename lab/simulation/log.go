@@ -57,6 +57,11 @@ type panicWatch struct {
 
 func (w panicWatch) Handle(ctx context.Context, record slog.Record) error {
 	w.site.countHeavyWork(record)
+	if record.Message == "serving" {
+		if p := w.site.machine(w.node).running; p != nil {
+			p.served = true
+		}
+	}
 	if record.Level >= slog.LevelWarn {
 		text := record.Message
 		record.Attrs(func(a slog.Attr) bool { text += " " + a.String(); return true })

@@ -43,6 +43,8 @@ type process struct {
 	files *rig.FS
 	stop  context.CancelFunc
 	asked bool
+	// served says that it has logged that it serves.
+	served bool
 	// ended is closed when nothing of it can run any more. err is what node.Run returned, if it did.
 	ended chan struct{}
 	err   error
@@ -72,7 +74,7 @@ func (m *machine) start() {
 		case p.err = <-returned:
 			s.log.Info("the process has ended", "at", m.Name, "error", p.err)
 			if !p.asked {
-				s.endings = append(s.endings, faults.Ending{Node: m.Name, Why: fmt.Sprint(p.err)})
+				s.endings = append(s.endings, faults.Ending{Node: m.Name, NeverServed: !p.served, Why: fmt.Sprint(p.err)})
 			}
 			m.end(p, m.host.Hangup)
 		}
