@@ -36,7 +36,7 @@ func (n *nemesis) heal() {
 	for _, node := range n.where(func(m *member) bool { return m.leaving || m.staying }) {
 		n.await("the end of the drain of "+node, func() error { return n.endDrain(node) })
 	}
-	n.await("every node to serve, and good health", func() error { return errors.Join(n.removeLateJoiners(), n.checkServing()) })
+	n.await("every node to serve, and good health", n.checkServing)
 	for _, node := range n.where(func(m *member) bool { return present(m) && m.since.rotten }) {
 		n.awaitScrubs(node)
 	}
@@ -138,7 +138,9 @@ func (n *nemesis) remove(node string) error {
 	if n.look(node).gone {
 		awaited = n.noteWaitsForGone()
 	}
-	n.edit(node, func(m *member) { m.removing = true })
+	n.edit(node, func(m *member) {
+		m.removing, m.since.mayJoin = true, m.since.mayJoin || m.running && m.leaving && m.since.emptied
+	})
 	var members []client.Node
 	var refusal error
 	err := n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) (err error) {
@@ -162,28 +164,14 @@ func (n *nemesis) remove(node string) error {
 		return errors.Join(errors.New("it is still a member"), refusal, err)
 	}
 	n.watch.RemoveGateway(node)
-	n.edit(node, func(m *member) { m.since.mayJoin = m.running && m.leaving && m.since.emptied })
 	n.end(operator, byKill, node)
 	n.heedEndings()
 	n.must(n.site.Wipe(node))
 	n.noteBack(node)
-	n.edit(node, func(m *member) { *m = member{Node: m.Node, retired: true, removing: true, since: m.since} })
-	return nil
-}
-
-// removeLateJoiners removes, once, an empty disk that joined under a drained node's name between that node's removal and the
-// end of its process, as any empty disk may. A record that is still draining is the old one, which must never come back.
-func (n *nemesis) removeLateJoiners() error {
-	for _, node := range n.where(func(m *member) bool { return m.since.mayJoin }) {
-		status, err := n.status()
-		if err == nil && slices.ContainsFunc(status.Nodes, func(m client.Node) bool { return m.Name == node && !m.Draining }) {
-			n.say(operator, "the empty disk of %s has joined after its removal", node)
-			err = n.remove(node)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	n.edit(node, func(m *member) {
+		m.since.mayJoin = m.since.mayJoin && !m.retired
+		*m = member{Node: m.Node, retired: true, removing: true, since: m.since}
+	})
 	return nil
 }
 
@@ -225,6 +213,13 @@ func (n *nemesis) checkServing() error {
 		return err
 	}
 	nodes := n.where(present)
+	// An empty disk may join under a drained node's name between that node's removal and the end of its process. It is
+	// removed in its turn, once. A record that is still draining is the old one, which must never come back.
+	for _, m := range status.Nodes {
+		if !slices.Contains(nodes, m.Name) && !m.Draining && n.look(m.Name).since.mayJoin {
+			return errors.Join(fmt.Errorf("the empty disk of %s has joined after its removal", m.Name), n.remove(m.Name))
+		}
+	}
 	if slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code != "TOO_FEW_ZONES" }) || status.NodesUp != len(nodes) {
 		return fmt.Errorf("%d of %d nodes are up: %v", status.NodesUp, len(nodes), status.Problems)
 	}
