@@ -12,6 +12,6 @@ and only if the record is not draining, as the old one was. The race is still ru
 A first start refuses on a failing disk, and the runs allowed that of a restarted node, but forgot it of one just added.
 It is now allowed if the process has never served and its disk was made to fail. One that has served must still carry on. Only the simulation tells; real processes are judged as before.
 
-**Tests.** `TestANewNodeMayRefuseOnlyItsFirstStartAndOnlyOnAFailingDisk`. The first fault has only its seed. Both seeds meet the same events as before, and pass.
+**Tests.** `TestANewNodeMayRefuseOnlyItsFirstStartAndOnlyOnAFailingDisk`. The first fault has only its seed. Both seeds meet the same events as before, and pass: each lock is a draw in the simulation, so the change takes no new one.
 
 **Cost.** None to the product.
