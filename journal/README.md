@@ -219,6 +219,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. `ok-to-stop` missed a loss that nothing had reported](bug-new-ok-to-stop-goes-by-rows.md)
 - [Bug. `ok-to-stop`'s reading starved clients, and might never end](bug-new-ok-to-stop-never-says-yes.md)
 - [Bug. A build took an older one's folders and clusters for its own](bug-new-older-builds.md)
+- [Bug. The fault runs' operator misjudged two new disks](bug-new-operator-misjudged-two-new-disks.md)
 - [Bug. A revoked key made itself a new one](bug-new-orders-of-revoked-keys.md)
 - [Bug. An upload of unknown size that outgrew the staging cap was told to try again](bug-new-outgrown-stream.md)
 - [Bug. A snapshot could be outrun for ever](bug-new-outrun-snapshot.md)
