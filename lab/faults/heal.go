@@ -138,8 +138,9 @@ func (n *nemesis) remove(node string) error {
 	if n.look(node).gone {
 		awaited = n.noteWaitsForGone()
 	}
+	disks, tells := n.site.(blankTeller)
 	n.edit(node, func(m *member) {
-		m.removing, m.since.mayJoin = true, m.since.mayJoin || m.running && m.leaving && m.since.emptied
+		m.removing, m.since.mayJoin = true, m.running && m.leaving && tells && disks.Blank(node)
 	})
 	var members []client.Node
 	var refusal error

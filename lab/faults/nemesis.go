@@ -76,8 +76,8 @@ type sinceHealing struct {
 	fragile bool
 	// badLog says that its Raft log has rotted, or lay on a disk whose reads failed.
 	badLog bool
-	// emptied says that it was wiped, and mayJoin that it then ran while it was removed, so that its empty disk may have joined after.
-	emptied, mayJoin bool
+	// mayJoin says that it ran on a blank disk while it was removed, so that this may have joined after.
+	mayJoin bool
 }
 
 func (n *nemesis) locked(do func()) {

@@ -7,10 +7,7 @@ import (
 func (s *scene) wipe(node string) {
 	s.say(s.name, "wipe %s", node)
 	s.must(s.site.Wipe(node))
-	s.edit(node, func(m *member) {
-		m.since.emptied = true
-		s.result.Wipes++
-	})
+	s.locked(func() { s.result.Wipes++ })
 }
 
 // takeImage copies a claimed node's disk while it runs, or after it has stopped or crashed. It may keep to an

@@ -64,6 +64,11 @@ type Site interface {
 	Files(node string) (files vfs.FS, dir string)
 }
 
+// blankTeller is a Site that knows whether a node has been wiped, and has neither served nor been restored since.
+type blankTeller interface {
+	Blank(node string) bool
+}
+
 // ErrNoRoom says that a site has had all the nodes that it can.
 var ErrNoRoom = errors.New("the site has room for no more nodes")
 

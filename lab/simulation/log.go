@@ -58,8 +58,8 @@ type panicWatch struct {
 func (w panicWatch) Handle(ctx context.Context, record slog.Record) error {
 	w.site.countHeavyWork(record)
 	if record.Message == "serving" {
-		if p := w.site.machine(w.node).running; p != nil {
-			p.served = true
+		if m := w.site.machine(w.node); m.running != nil {
+			m.running.served, m.blank = true, false
 		}
 	}
 	if record.Level >= slog.LevelWarn {

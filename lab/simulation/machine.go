@@ -30,6 +30,8 @@ type machine struct {
 	syncs       latency
 	fault       rig.Disk
 	shift       time.Duration
+	// blank holds from a wipe until the node serves, or its image is restored.
+	blank bool
 	// running is nil while there is no process.
 	running *process
 	// busy is closed when the disk's calls have brought countdown to 0.

@@ -213,8 +213,10 @@ func (s *site) ShiftClock(node string, shift time.Duration) error {
 }
 
 func (s *site) Wipe(node string) error {
-	return s.stopped(node, func(m *machine) { m.disk = disk.New(m.wait) })
+	return s.stopped(node, func(m *machine) { m.disk, m.blank = disk.New(m.wait), true })
 }
+
+func (s *site) Blank(node string) bool { return s.machine(node).blank }
 
 func (s *site) Image(node string) error {
 	m := s.machine(node)
@@ -226,7 +228,7 @@ func (s *site) Restore(node string) error {
 	if s.machine(node).image == nil {
 		return fmt.Errorf("there is no image of %s", node)
 	}
-	return s.stopped(node, func(m *machine) { m.disk = m.image.Image() })
+	return s.stopped(node, func(m *machine) { m.disk, m.blank = m.image.Image(), false })
 }
 
 func (s *site) Files(node string) (vfs.FS, string) { return s.machine(node).disk, nodeDir }
