@@ -5,7 +5,7 @@ Both faults are in `lab/faults`. In both, the nodes did what is documented, and 
 **An empty disk joined after `node rm`** (seed 920412: "nodes are down: n2"). A drained node was wiped and started, and `node rm` came before its join.
 The operator then kills the process, but the simulation puts a kill off until the disk is busy. Meanwhile the empty disk joined under the free name, as any may.
 The operator took the name for retired, and waited for good health with a member that it had destroyed.
-It now removes that member too: only for a drained node that ran while it was removed, on a wiped disk from which it had not yet served (which only the simulation tells), only once,
+It now removes that member too: only for a drained node that ran while it was removed, on a wiped disk from which it had not served by the end of the removal (which only the simulation tells), only once,
 and only if the record is not draining, as the old one was. The race is still run, and health must still be good.
 
 **A new node refused its first start** (seed 921008: "cannot start: … input/output error"). Its syncs were made to fail 12 ms after it was started.

@@ -164,13 +164,14 @@ func (n *nemesis) remove(node string) error {
 	if err != nil || slices.ContainsFunc(members, func(m client.Node) bool { return m.Name == node }) {
 		return errors.Join(errors.New("it is still a member"), refusal, err)
 	}
+	stillBlank := tells && disks.Blank(node)
 	n.watch.RemoveGateway(node)
 	n.end(operator, byKill, node)
 	n.heedEndings()
 	n.must(n.site.Wipe(node))
 	n.noteBack(node)
 	n.edit(node, func(m *member) {
-		m.since.mayJoin = m.since.mayJoin && !m.retired
+		m.since.mayJoin = m.since.mayJoin && stillBlank && !m.retired
 		*m = member{Node: m.Node, retired: true, removing: true, since: m.since}
 	})
 	return nil
