@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
@@ -21,6 +22,8 @@ const (
 	orderPatience  = time.Minute
 	// A larger cluster is asked more at once: one question for every two nodes.
 	leastAskedAtOnce = 32
+	// secondPatience is all that status waits for the replicas that only confirm a count.
+	secondPatience = time.Second
 )
 
 // finding is one namespace's answer, or what it had said when it failed.
@@ -59,7 +62,8 @@ type census struct {
 	fresh bool
 	// doubtCrashed also counts the packs that depend on stores which have crashed and are not checked yet.
 	doubtCrashed bool
-	// reports, if set, waits for the nodes to say which replicas lead. Those are asked too, the newest count stands, and no group is woken.
+	// reports, if set, waits for the nodes to say which replicas lead. Those are asked too, and the newest count stands.
+	// No group is woken, unless its replicas differ.
 	reports func() nodeReports
 }
 
@@ -133,13 +137,49 @@ func (f *Fleet) countAll(ctx context.Context, patience time.Duration, m *cluster
 		for _, replica := range others[ns.Id] {
 			if answer, err := f.meta.QueryReplica(ctx, ns, replica, c.query()); err == nil && answer.Counted.GetApplied() >= newest.GetApplied() {
 				newest = answer.Counted
+				answeredBy.Store(ns.Id, peerOf(replica).Node)
 			}
 		}
 		return newest, nil
 	}) {
 		doubted[second.ns.Id].answer = second.answer
 	}
+	f.secondCounts(ctx, patience, m, c, counts, func(group, replica uint64) bool {
+		node, _ := answeredBy.Load(group)
+		return heard(replica) && node != peerOf(replica).Node
+	})
 	return counts
+}
+
+// secondCounts asks one more replica of each namespace, of those that mayAsk allows. If it counts otherwise at the same entry, the rows of one have
+// gone wrong. The leader is then asked, which takes a voter's word too. If that fails, so has the count.
+func (f *Fleet) secondCounts(ctx context.Context, patience time.Duration, m *cluster.Map, c census, counts []finding[*pb.Counted], mayAsk func(group, replica uint64) bool) {
+	var counted, differing []*clusterpb.Namespace
+	first := map[uint64]*finding[*pb.Counted]{}
+	for i, count := range counts {
+		if count.err == nil {
+			counted, first[count.ns.Id] = append(counted, count.ns), &counts[i]
+		}
+	}
+	for _, second := range askAll(ctx, secondPatience, m, counted, func(ctx context.Context, ns *clusterpb.Namespace) (differs bool, err error) {
+		for _, replica := range filter(ns.Replicas, func(replica uint64) bool { return mayAsk(ns.Id, replica) }) {
+			if answer, err := f.meta.QueryReplica(ctx, ns, replica, c.query()); err == nil && answer.Counted.Applied == first[ns.Id].answer.Applied {
+				return !proto.Equal(answer.Counted, first[ns.Id].answer), nil
+			}
+		}
+		return false, nil
+	}) {
+		if second.answer {
+			differing = append(differing, second.ns)
+		}
+	}
+	c.fresh = true
+	for _, third := range askAll(ctx, patience, m, differing, func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+		counted, _, err := f.count(ctx, ns, c)
+		return counted, err
+	}) {
+		*first[third.ns.Id] = third
+	}
 }
 
 // likeliestFirst puts the namespaces with the most replicas on nodes that are down last, or the wait for them would use up the others' time.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,6 +47,8 @@ type removal struct {
 	passing bool
 	// began is set for a sounding, which may have hours of reading to lose.
 	began time.Time
+	// sound, if set, has the hashes of a namespace's pages that need no node, since a second replica mostly lists the same.
+	sound map[[sha256.Size]byte]bool
 }
 
 func (r removal) objections(ctx context.Context, m *cluster.Map, patience time.Duration) (why reasons) {
@@ -64,7 +67,7 @@ func (r removal) objections(ctx context.Context, m *cluster.Map, patience time.D
 }
 
 // needing counts a namespace's packs that cannot be read without the node. A group that waits for the node has no leader, so
-// there it goes by the replica that has got furthest. One that is behind may name packs that have been collected since.
+// there it goes by the replicas that have got furthest, each of which may lack a pack. One that is behind may name packs that have been collected since.
 func (r removal) needing(ctx context.Context, ns *clusterpb.Namespace) (packs uint64, err error) {
 	if !slices.Contains(r.waiting, ns.Id) {
 		return r.countUnreadable(ctx, ns, 0, &pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:]})
@@ -78,7 +81,12 @@ func (r removal) needing(ctx context.Context, ns *clusterpb.Namespace) (packs ui
 	}
 	replicas := slices.Sorted(maps.Keys(applied))
 	furthest := slices.MaxFunc(replicas, func(a, b uint64) int { return cmp.Compare(applied[a], applied[b]) })
-	packs, err = r.countUnreadable(ctx, ns, furthest, &pb.ListHeld{Node: r.nodes[0]})
+	r.sound = map[[sha256.Size]byte]bool{}
+	for i := 0; i < len(replicas) && packs == 0 && err == nil; i++ {
+		if applied[replicas[i]] == applied[furthest] {
+			packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: r.nodes[0]})
+		}
+	}
 	// The last entries may have been acknowledged, although no replica that is left knows that they are committed.
 	for i := 0; i < len(replicas) && packs == 0 && err == nil; i++ {
 		packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: r.nodes[0], LoggedAfter: applied[furthest]})
@@ -146,8 +154,16 @@ func (r removal) countPage(ctx context.Context, ns *clusterpb.Namespace, replica
 	if err != nil {
 		return 0, nil, err
 	}
+	encoded, err := answer.Held.MarshalVT()
+	sum := sha256.Sum256(encoded)
+	if err != nil || r.sound[sum] {
+		return 0, answer.Held.Next, err
+	}
 	if packs = uint64(r.countNeedy(ctx, ns.Id, answer.Held)); ctx.Err() != nil {
 		return 0, nil, ctx.Err()
+	}
+	if r.sound != nil {
+		r.sound[sum] = packs == 0
 	}
 	return packs, answer.Held.Next, nil
 }

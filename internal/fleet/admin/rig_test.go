@@ -43,6 +43,7 @@ type rig struct {
 	gateway *gateway.Gateway
 	stores  map[uint32]*store.Store
 	ns      *clusterpb.Namespace
+	server  *meta.Server
 	// onRead, if set, comes before each of a store's reads of a segment.
 	onRead atomic.Pointer[func(node uint32)]
 }
@@ -56,14 +57,18 @@ func must(t *testing.T, err error) {
 
 func nameOf(node uint32) string { return fmt.Sprint("n", node) }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigWith(t, 0, func(*rig) {}) }
+
+// newRigWith has room for more nodes, which may join before the namespace is made.
+func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 	t.Parallel()
-	mesh, maps, log := transporttest.New(t, lastNode), cluster.NewCache(), slog.New(slog.DiscardHandler)
+	mesh, maps, log := transporttest.New(t, lastNode+more), cluster.NewCache(), slog.New(slog.DiscardHandler)
 	net := mesh.Net(headNode)
 	r := &rig{Fleet: New(net, maps, meta.NewClient(net, maps), time.Minute), t: t, mesh: mesh, stores: map[uint32]*store.Store{}}
 	server, err := meta.Open(meta.Config{FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: 4 << 20})
 	must(t, err)
 	t.Cleanup(func() { _ = server.Close() })
+	r.server = server
 	record := func(id uint32) *clusterpb.Node {
 		name, head := nameOf(id), id == headNode
 		return &clusterpb.Node{Name: name, Zone: name, Address: name + ":1", DiskId: name, FreeBytes: 1 << 40, Gateway: head, Meta: head, Store: !head}
@@ -86,6 +91,7 @@ func newRig(t *testing.T) *rig {
 		r.stores[id] = s
 		must(t, r.order(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: record(id)}}}))
 	}
+	join(r)
 	r.gateway = gateway.New(gateway.Config{Net: net, Maps: maps, Meta: r.meta, LeaseLife: time.Minute, Log: log})
 	t.Cleanup(r.gateway.Close)
 	_, err = r.gateway.CreateNamespace(t.Context(), &varvepb.CreateNamespaceRequest{Name: "tiles", Settings: &varvepb.Settings{Protection: new(block.Replicated)}})

@@ -11,14 +11,26 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// needsSecond says that a query's answer goes to a client. What upkeep and commits learn from the others is checked again
-// by every replica, when their entry is applied.
+// objectionWait is how long the voters have to object to a count of packs, once the leader has made its own.
+const objectionWait = 3 * time.Second
+
+// needsSecond says that a query's answer goes to a client, or says that packs are safe.
 func needsSecond(query *pb.Query) bool {
 	switch query.Op.(type) {
 	case *pb.Query_Describe, *pb.Query_ListTransactions, *pb.Query_ListLost, *pb.Query_FindCall:
 		return true
 	}
-	return readsForClient(query)
+	return readsForClient(query) || countsPacks(query)
+}
+
+// countsPacks says that a voter can only object to the answer. Repair and removals are how a group gets its second replica back,
+// so they cannot wait for one.
+func countsPacks(query *pb.Query) bool {
+	switch query.Op.(type) {
+	case *pb.Query_Census, *pb.Query_ListHeld, *pb.Query_Inspect:
+		return true
+	}
+	return false
 }
 
 // secondedQuery is a fresh read that the voters answer side by side.
@@ -64,7 +76,7 @@ func (q *secondedQuery) decide(motion *metapb.Motion, mark *consensus.Mark, opin
 		return
 	}
 	give := func() { q.enqueue(func() { q.answer(answer, 0) }) } // To encode a page is work too.
-	look, differed := time.NewTicker(unaidedWait), false
+	look, differed, answered := time.NewTicker(unaidedWait), false, time.Now()
 	defer look.Stop()
 	for awaited := cap(opinions); awaited > 0; {
 		select {
@@ -85,7 +97,8 @@ func (q *secondedQuery) decide(motion *metapb.Motion, mark *consensus.Mark, opin
 			}
 		case <-look.C:
 		}
-		if !differed && s.mayAnswerAlone(q.Group) {
+		unopposed := countsPacks(q.query) && (awaited == 0 || time.Since(answered) > objectionWait)
+		if !differed && (unopposed || s.mayAnswerAlone(q.Group)) {
 			give()
 			return
 		}
@@ -177,6 +190,14 @@ func (s *Server) onWorker(run func()) error {
 
 // sumOfAnswer leaves out what a replica says of itself. It spares a large page the copy that substance makes.
 func sumOfAnswer(answer *pb.Answer) uint64 {
+	if held := answer.Held; held != nil {
+		return sumOf(&pb.Held{Packs: held.Packs, Next: held.Next, Fallbacks: held.Fallbacks})
+	}
+	if counted := answer.Counted.CloneVT(); counted != nil {
+		// Nobody acts on these, so a dispute over them must hold up no removal.
+		counted.StoredBytes, counted.PackBytes, counted.RawBytes, counted.RecodableBytes = 0, 0, 0, 0
+		return sumOf(counted)
+	}
 	disputed, voters := answer.Disputed, answer.Voters
 	defer func() { answer.Disputed, answer.Voters = disputed, voters }()
 	answer.Disputed, answer.Voters = false, nil

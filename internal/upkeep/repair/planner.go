@@ -189,10 +189,35 @@ func (p *planner) inspect(ctx context.Context, group uint64, query *pb.Inspect) 
 
 func (p *planner) count(ctx context.Context, s *search) {
 	page, _ := p.inspect(ctx, s.group, &pb.Inspect{Faulty: s.faulty}) // Without an answer, it is tried again.
-	if s.takeCount(page, time.Now()) {
-		mended := &pb.Command{Op: &pb.Command_Mended{Mended: &pb.Mended{TroubleIndex: page.TroubleIndex}}}
-		p.working.Go(func() { _, _ = p.propose(ctx, s.group, mended) }) // If it is lost, the search counts again.
+	newTrouble := s.counted == news{} || s.counted.troubleIndex != s.news.troubleIndex
+	if clean := s.takeCount(page, time.Now()); clean || newTrouble {
+		p.working.Go(func() {
+			if p.missesNothing(ctx, s.subject, page) && clean {
+				mended := &pb.Command{Op: &pb.Command_Mended{Mended: &pb.Mended{TroubleIndex: page.TroubleIndex}}}
+				_, _ = p.propose(ctx, s.group, mended) // If it is lost, the search counts again.
+			}
+		})
 	}
+}
+
+// missesNothing has the other voters count too, since this replica's rows may lack a pack. A count that differs has the rows compared, which
+// stops the replica that is wrong. No job waits for this. Mended does, since after that not even a leader with the right rows would look again.
+func (p *planner) missesNothing(ctx context.Context, of subject, mine *pb.Inspection) bool {
+	ns := p.namespace(of.group)
+	if ns == nil || mine == nil {
+		return false
+	}
+	answer, _, err := p.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Inspect{Inspect: &pb.Inspect{Faulty: of.faulty}}})
+	if err != nil {
+		return false
+	}
+	// It may be another leader's answer by now.
+	for rank, needs := range answer.Inspection.Counts {
+		if needs > mine.Counts[rank] {
+			return false
+		}
+	}
+	return answer.Inspection.Waiting <= mine.Waiting
 }
 
 // workPage returns how many jobs it has started.

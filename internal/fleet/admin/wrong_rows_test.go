@@ -1,0 +1,218 @@
+package admin
+
+import (
+	"bytes"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	firstMeta = lastNode + 1
+	metas     = 3
+	// A node's packs are found by the rows of their layouts.
+	tableLayouts, tablePacks = "L", "p"
+	// Replicas compare with this period only when an answer has differed, and with 0 never.
+	onlyIfUrged = 1_000_000 * time.Hour
+)
+
+// oddRig has three replicas of the namespace. One of them leads, and its rows lack the only pack.
+type oddRig struct {
+	*rig
+	compareEvery time.Duration
+	disks        map[uint32]vfs.FS
+	servers      map[uint32]*meta.Server
+	odd          uint32
+	pack         *blockpb.Pack
+}
+
+func newOddRig(t *testing.T, compareEvery time.Duration) *oddRig {
+	return newOddRigWithout(t, compareEvery, tableLayouts)
+}
+
+func newOddRigWithout(t *testing.T, compareEvery time.Duration, table string) *oddRig {
+	r := &oddRig{compareEvery: compareEvery, disks: map[uint32]vfs.FS{}, servers: map[uint32]*meta.Server{}}
+	newRigWith(t, metas-1, func(inner *rig) {
+		r.rig, r.servers[headNode] = inner, inner.server
+		for id := uint32(firstMeta); id < firstMeta+metas-1; id++ {
+			name := nameOf(id)
+			node := &clusterpb.Node{Name: name, Zone: name, Address: name + ":1", DiskId: name, Meta: true}
+			must(t, r.order(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: node}}}))
+			r.disks[id] = vfs.NewMem()
+			r.startServer(id)
+		}
+	})
+	r.odd, r.pack = firstMeta, r.publish("cited")
+	r.awaitSameEntry()
+	r.mesh.Stop(r.odd)
+	must(t, r.servers[r.odd].Close())
+	r.dropRow(r.disks[r.odd], table)
+	r.mesh.Restart(r.odd, 1)
+	r.startServer(r.odd)
+	r.letOddLead()
+	return r
+}
+
+func (r *oddRig) letOddLead() {
+	r.eventually("the odd replica leads", func() bool {
+		odd, _ := r.servers[r.odd].Host().Status(r.ns.Id)
+		if odd.Leader != 0 && odd.Leader != odd.Self {
+			r.servers[odd.Leader.Peer().Node].Host().Transfer(r.ns.Id, odd.Self)
+		}
+		_, node, _ := r.meta.Query(r.t.Context(), r.ns, &pb.Query{Op: &pb.Query_Find{Find: &pb.Find{}}})
+		return node == r.odd
+	})
+}
+
+func (r *oddRig) startServer(id uint32) {
+	net := r.mesh.Net(id)
+	server, err := meta.Open(meta.Config{
+		FS: r.disks[id], Dir: "meta", Net: net, Maps: r.maps, Log: slog.New(slog.DiscardHandler), MaxLogBytes: 4 << 20, CompareEvery: r.compareEvery,
+	})
+	must(r.t, err)
+	r.servers[id] = server
+	r.t.Cleanup(func() { _ = server.Close() })
+	Serve(net, server.Host(), func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} })
+}
+
+func (r *oddRig) dropRow(disk vfs.FS, table string) {
+	db, err := tables.Open(tables.Options{FS: disk, Dir: "meta/tables", Parts: namespace.Parts()})
+	must(r.t, err)
+	rows, batch := db.View(r.ns.Id), db.Batch(r.ns.Id)
+	cursor := rows.ScanPrefix([]byte(table))
+	if !cursor.Valid() {
+		r.t.Fatal("the replica has no such row to lose")
+	}
+	batch.Delete(bytes.Clone(cursor.Key()))
+	cursor.Close()
+	rows.Close()
+	must(r.t, batch.Commit())
+	batch.Close()
+	must(r.t, db.Flush(r.t.Context()))
+	must(r.t, db.Close())
+}
+
+// awaitSameEntry returns once every replica has applied the same entries, the latest news of nodes among them.
+func (r *oddRig) awaitSameEntry() {
+	r.eventually("the replicas are at the same entry", func() bool {
+		var applied []uint64
+		for _, replica := range r.ns.Replicas {
+			if answer, err := r.meta.QueryReplica(r.t.Context(), r.ns, replica, census{}.query()); err == nil && answer.Counted.NodesEpoch >= r.maps.Map().FatesEpoch() {
+				applied = append(applied, answer.Counted.Applied)
+			}
+		}
+		return len(applied) == metas && slices.Min(applied) == slices.Max(applied)
+	})
+}
+
+func (r *oddRig) update(node uint32, update *clusterpb.UpdateNode) {
+	update.Id, update.Incarnation, update.SeenEpoch, update.SeenFatesEpoch = node, 1, r.maps.Map().Node(node).Epoch, r.maps.Map().FatesEpoch()
+	must(r.t, r.order(r.t.Context(), &clusterpb.Command{Op: &clusterpb.Command_UpdateNode{UpdateNode: update}}))
+}
+
+// The tests wait for a refusal, since on a busy machine an objection can come too late. The leader's rows alone would never give one.
+
+func TestTheLastCopyOfAPackThatTheLeadersRowsLackIsNotRemoved(t *testing.T) {
+	r := newOddRig(t, 0)
+	r.lose(r.pack, 1, 2)
+	r.markDown(r.pack.Shards[0].Node)
+	r.eventually("the node is still needed", func() bool {
+		m := r.maps.Map()
+		_, err := r.checkDown(t.Context(), m, m.Node(r.pack.Shards[0].Node), r.callOut(m), nil, false)
+		return errs.Is(err, errs.Conflict)
+	})
+}
+
+func TestANodeIsNotDrainedWhileItHoldsAPackThatTheLeadersRowsLack(t *testing.T) {
+	r := newOddRig(t, 0)
+	node := r.pack.Shards[0].Node
+	r.update(node, &clusterpb.UpdateNode{Draining: new(true)})
+	r.awaitSameEntry()
+	r.eventually("the drain is not over", func() bool {
+		drain, err := r.GetDrain(t.Context(), &varvepb.GetDrainRequest{Name: nameOf(node)})
+		return err == nil && !drain.Drained
+	})
+}
+
+func TestTheLastCopiesOfAPackThatTheLeadersRowsLackMayNotStop(t *testing.T) {
+	r := newOddRig(t, onlyIfUrged)
+	r.eventually("the pack is the reason", func() bool { return strings.Contains(r.whyNotStop(r.pack.Shards...), "packs would become unreadable") })
+}
+
+func TestAGroupThatWaitsKeepsANodeForAPackThatOnlyOneReplicaLists(t *testing.T) {
+	r := newOddRig(t, 0)
+	r.lose(r.pack, 1, 2)
+	answered := map[uint32]bool{firstMeta: true, firstMeta + 1: true, r.pack.Shards[1].Node: true, r.pack.Shards[2].Node: true}
+	r.awaitSameEntry()
+	r.eventually("the pack needs the node", func() bool {
+		packs, _ := removal{Fleet: r.Fleet, nodes: []uint32{r.pack.Shards[0].Node}, answered: answered, waiting: []uint64{r.ns.Id}}.needing(t.Context(), r.ns)
+		return packs == 1
+	})
+}
+
+func TestStatusCountsAPackThatTheLeadersRowsLack(t *testing.T) {
+	r := newOddRig(t, onlyIfUrged)
+	r.markDown(r.pack.Shards[0].Node)
+	r.awaitSameEntry()
+	r.eventually("the pack counts as degraded", func() bool {
+		status, err := r.Status(t.Context(), &varvepb.StatusRequest{})
+		return err == nil && status.PacksDegraded == 1
+	})
+}
+
+func (r *oddRig) startRepair() {
+	start := func(id uint32, config repair.Config) {
+		config.Net, config.Maps, config.Meta = r.mesh.Net(id), r.maps, meta.NewClient(r.mesh.Net(id), r.maps)
+		config.LeaseLife, config.InventoryEvery, config.BytesPerSecond, config.Log = time.Minute, time.Hour, 1<<30, slog.New(slog.DiscardHandler)
+		r.t.Cleanup(repair.Start(config).Close)
+	}
+	for id, server := range r.servers {
+		start(id, repair.Config{Server: server})
+	}
+	for id := range r.stores {
+		start(id, repair.Config{Packs: packs.New(r.mesh.Net(id), r.maps, block.NewBuffers(0))})
+	}
+}
+
+func TestAPackThatTheLeadersRowsLackIsMended(t *testing.T) {
+	r := newOddRig(t, onlyIfUrged)
+	r.startRepair()
+	gone := r.pack.Shards[0].Node
+	r.markDown(gone)
+	r.update(gone, &clusterpb.UpdateNode{WrittenOff: new(true)})
+	r.eventually("the shard is rebuilt", func() bool {
+		answer, _, err := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}})
+		return err == nil && !slices.ContainsFunc(answer.Located.Places[0].Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Node == gone })
+	})
+}
+
+// What a commit asks the stores about, like what an inventory check does, comes from the leader's rows alone.
+func TestACommitsStoresAreAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
+	r := newOddRigWithout(t, 0, tablePacks)
+	var listed int
+	r.eventually("the odd replica answers", func() bool {
+		r.letOddLead()
+		answer, node, err := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: &pb.ListReferences{Of: pb.ListReferences_OF_ALL}}})
+		listed = len(answer.GetReferences().GetPacks())
+		return err == nil && node == r.odd
+	})
+	knownbug.Expect(t, "wrong-rows", listed == 0, "the packs that a commit must confirm leave out one that two replicas have")
+}
