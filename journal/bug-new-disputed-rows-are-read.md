@@ -53,6 +53,7 @@ The cost is that wait, and that wrong rows are believed in this state, as they w
 
 Any replica whose header had a seal told the root to delete the namespace, and the stores then erase all its blocks. It now asks the others first, and two that are in no dispute must have the seal.
 `TestOneReplicasRowsDeleteNoNamespace` failed without that. The cost: a removal whose gateway died waits until two replicas run.
+That, and the garbage that [waits for the root](bug-new-wrong-root.md), are the known bug `garbage-waits` (`meta/garbage_waits_test.go`).
 
 Such a leader's `not_found` was refused for want of a second, and then got out all the same when the replicas were asked themselves. In a group that is led, one replica's rows that have something removed now
 make the read `unavailable` if another still serves it. `TestOneReplicaDoesNotSayThatANamespaceIsDeletedWhileTheOthersHaveIt` failed without that.
@@ -61,11 +62,36 @@ It was still believed in an outage, and when no other replica answered. Now it t
 
 A shard of a living namespace already needed the word of two replicas before it was erased. [A copy's word](bug-new-copies-outvote.md#a-crash-ended-the-dispute) no longer counts in a dispute.
 
+## A pack that the leader's rows lack
+
+Found by: the author of the fix for rows that nobody doubts yet, who left it untried.
+
+**How it showed.** With one row gone from the leader's tables, `node rm` gave up a pack's last copy, a drain was over while the node still held it, `ok-to-stop` let all its copies stop, and `status` did not count it.
+Repair logged the namespace as mended, so that not even a leader with the right rows would have looked again.
+
+**The cause.** Counts and lists of packs were not seconded, since repair and removals are how a group gets its second replica back.
+
+**The fix.** They are put to the voters as a client's read is, but need only go unopposed. An answer that one voter opposes and none seconds is refused, and has the rows compared at once. If nobody has an opinion within 3 s, the leader's stands.
+
+- `node rm`, a drain and `ok-to-stop` ask in that way. A group that waits for the node has no leader, and there every replica that has got furthest lists its packs.
+- Repair asks so at new trouble, and before it logs that all is mended. No job waits for the answer.
+- `status` wakes no group. It asks a second replica, and the leader only if the two differ at the same entry.
+
+**The tests.** `TestACountOfPacksThatIsOpposedIsGivenOnlyIfItIsSeconded` failed without it, and so did the six in `admin/wrong_rows_test.go` that are not expected to fail.
+`TestPacksAreCountedWhileOnlyAReplicaAndItsCopyAreLeft` guards the removal that ends a dispute.
+
+**The cost.** Every voter makes these counts. Repair makes two more for each trouble, outside its share of the leader's time. `status` makes two or three for each namespace where it often made one, and may take 1 s longer.
+While two replicas count packs differently and no third decides, a drain does not end, `ok-to-stop` says no, `node rm` needs `--force`, and `status` says `PACKS_UNCOUNTED`. None of it was measured. No format changes.
+
 ## What is left
 
 - **A replica that is alone.** In an outage snapshots and versions are read on one replica's word, as P37 demands, and a group of one voter has no other. Nothing can close that.
   `TestTheLastReplicaInAnOutageServesNoWrongRows` is expected to fail, as the known bug `wrong-rows`. If two replicas of five are left, their answers are not compared either. A leader that is unaided is alone too.
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other. To refuse a copy's word would stop a group that has just mended itself and lost its third voter.
+  `TestACountThatIsWrongOnTwoReplicasAlikeIsNotGiven` is expected to fail.
 - **The root.** Its results and its map go by one replica, though [nothing is erased on that](bug-new-wrong-root.md).
-- **Not tried:** what repair, `status`, `ok-to-stop` and `node rm` read. These go by one replica too. To second them as a client's reads are would refuse the very `node rm` that ends a dispute.
-  They would have to act on what any of two replicas lists, which is possible.
+- **A count that nobody opposes in time.** That includes a disputed replica beside only its copy. `TestAWrongCountIsNotGivenWhileNoVoterCanObject` is expected to fail. If repair logs such a count as mended, the pack waits for the namespace's next trouble,
+  even after the rows are put right. `status` gives its second replicas 1 s in all, and compares only counts of the same entry, so of a namespace that is being written to it may go by one. In a group that waits, a replica that is ahead of the others is alone.
+- **Not tried:** a leader whose rows show no trouble and no faulty pack at all starts no count. And one replica lists the shards that the stores are asked about for a commit (`ListReferences`, `Find`), an inventory check (`TakeInventory`),
+  and re-coding or the end of a fallback (`Survey`). So a loss can go unseen there. The settings by which a drain or a stop is judged are the leader's too. All could be put to the voters, which would add a round to each copy.
+  `TestACommitsStoresAreAskedAboutAPackThatTheLeadersRowsLack` is expected to fail.

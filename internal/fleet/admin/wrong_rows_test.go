@@ -194,11 +194,18 @@ func (r *oddRig) startRepair() {
 
 func TestAPackThatTheLeadersRowsLackIsMended(t *testing.T) {
 	r := newOddRig(t, onlyIfUrged)
-	r.startRepair()
 	gone := r.pack.Shards[0].Node
 	r.markDown(gone)
 	r.update(gone, &clusterpb.UpdateNode{WrittenOff: new(true)})
+	r.awaitSameEntry()
+	r.startRepair()
 	r.eventually("the shard is rebuilt", func() bool {
+		// After an objection that came too late, it takes new trouble to make the leader count again.
+		for _, led := range r.servers[r.odd].Led() {
+			if other := r.maps.Map().Node(r.pack.Shards[1].Node); led.MendedIndex == led.TroubleIndex && led.NodesEpoch >= r.maps.Map().FatesEpoch() {
+				r.update(other.Id, &clusterpb.UpdateNode{Down: new(!other.Down)})
+			}
+		}
 		answer, _, err := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}})
 		return err == nil && !slices.ContainsFunc(answer.Located.Places[0].Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Node == gone })
 	})
