@@ -12,3 +12,14 @@ Nor does one that started soundly: a later start than its own is then a copy's, 
 `TestProcessThatAFailedCopyHasOvertakenDoesNotVote` shows that the later number shuts out a paused original, as any copy's does.
 
 **Cost.** None. The two minutes in which a read error may pass are as before.
+
+## A test that had to win a race
+
+**Found by** CI, on c2b5526: `TestAHostThatCanNeitherReadNorSaveItsStartsIsHeard` ended in "never happened: a start ends before its save has failed".
+
+**Cause.** A save of the starts runs beside `Open`. If it failed first, `Open` failed, and the node did not start at all; if second, the node ran and said that its disk had failed. The test wanted the second, and opened again until it got it. On CI's host the save came first for 30 s.
+
+**Fix.** Chance no longer decides: a host that is still opening does not fail on such a save, and does at the next try, once it is open. Until then it is as deaf to unsaved starts as a full one.
+The test now opens once, and forces each order in turn. "The save fails while it opens" fails without the change.
+
+**Cost.** None.

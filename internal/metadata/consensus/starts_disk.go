@@ -105,7 +105,8 @@ func (h *Host) saveStarts() {
 		saved.Peers = append(saved.Peers, &consensuspb.Start{Node: peer.Node, Incarnation: peer.Incarnation, Number: start})
 	}
 	err := h.writeNextStarts(saved)
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+	// A host that is still opening fails at the next try. Else chance would decide whether its node starts at all.
+	if h.opened.Load() && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS)) {
 		h.fail(err) // Else it would seem sound, and be deaf for good.
 	}
 	if err != nil {

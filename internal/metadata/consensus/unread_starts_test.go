@@ -1,11 +1,16 @@
 package consensus
 
 import (
+	"log/slog"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
 
 // withStartsToForget has node 3 restart until its peers know of a number that it cannot reach by chance, and stops it.
@@ -38,25 +43,58 @@ func TestAHostThatCanReadNeitherItsLogNorItsStartsIsHeard(t *testing.T) {
 	s.wantNoWaitForTheFailedHost()
 }
 
+// logWatch notes that a text has been logged.
+type logWatch struct {
+	text string
+	seen atomic.Bool
+}
+
+func (w *logWatch) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), w.text) {
+		w.seen.Store(true)
+	}
+	return len(line), nil
+}
+
 func TestAHostThatCanNeitherReadNorSaveItsStartsIsHeard(t *testing.T) {
-	s := withStartsToForget(t)
-	config := s.config
-	config.Dir, config.MustExist, config.Recovering = "/meta", true, true
-	config.FS = errorfs.Wrap(s.nodes[3].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if strings.Contains(op.Path, startsSuffix+"-") {
-			return syscall.EIO
-		}
-		return nil
-	}))
-	var h *Host
-	s.eventually("a start ends before its save has failed", func() bool {
-		config.Net = s.mesh.Restart(3, 1)
-		h, _ = Open(config)
-		return h != nil
-	})
-	s.nodes[3].host.Store(h)
-	s.eventually("the host has failed", func() bool { return h.Soundness().Failure != nil })
-	s.wantNoWaitForTheFailedHost()
+	t.Parallel()
+	for _, when := range []string{"while it opens", "once it is open"} {
+		t.Run("the save fails "+when, func(t *testing.T) {
+			s := withStartsToForget(t)
+			config, failed, opened := s.host(1).config, &logWatch{text: "cannot save the nodes' starts"}, make(chan struct{})
+			release := sync.OnceFunc(func() { close(opened) })
+			defer release()
+			s.mesh.Cut(3) // Else its loop might learn the later start before the failure ends it.
+			config.Net, config.MustExist, config.Recovering = s.mesh.Restart(3, 1), true, true
+			config.Log, config.Directory = slog.New(slog.NewTextHandler(failed, nil)), &s.nodes[3].knows
+			var opens atomic.Int64
+			config.FS = errorfs.Wrap(s.nodes[3].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if !strings.Contains(op.Path, startsSuffix+"-") {
+					return nil
+				}
+				// Open itself reads both files, and then tries to make room in both.
+				if op.Kind == errorfs.OpOpen && opens.Add(1) > 4 && when == "once it is open" {
+					<-opened
+				}
+				return syscall.EIO
+			}))
+			openMachine := config.Open
+			config.Open = func(group uint64, rows *tables.Reader) (Machine, error) {
+				if when == "while it opens" {
+					s.eventually("the save has failed", failed.seen.Load)
+				}
+				return openMachine(group, rows)
+			}
+			h, err := Open(config)
+			must(t, err)
+			s.nodes[3].host.Store(h)
+			release()
+			s.eventually("the host has failed", func() bool { return h.Soundness().Failure != nil })
+			<-h.loopDone
+			s.mesh.Heal(3)
+			s.wantNoWaitForTheFailedHost()
+		})
+	}
 }
 
 // The copy says that its log is lost, and a recovery ends on that word. The original must not count as if nothing had been said.
