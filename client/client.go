@@ -43,6 +43,9 @@ type Config struct {
 
 	// OnlyEndpoints keeps the client to its Endpoints. Otherwise, if it has several and all have TLS, it also uses the
 	// gateways that replies name for a namespace, once it has found that it can reach them.
+	// It makes the client's peers known in advance; no gain was measured. It is off because commits batch better at a
+	// namespace's own gateways (journal 61). Turn it on when traffic must take given addresses, as through a proxy, or in a
+	// test.
 	OnlyEndpoints bool `json:"only_endpoints,omitempty"`
 
 	// HedgeAfter is the least time after which a small read or commit is sent to a second gateway too. 0 means 200 ms:

@@ -10,6 +10,8 @@ import (
 type InitOptions struct {
 	// Force founds the cluster even though some of the addresses that the node was told to join do not answer.
 	// If those are members of a cluster, this makes a second one.
+	// It spares the wait for machines that are not up yet; no gain was measured. It is off because the silent ones may be a
+	// cluster already (journal, bug-27). Turn it on only when they are known never to have been in one.
 	Force bool
 }
 

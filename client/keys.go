@@ -38,6 +38,8 @@ type Key struct {
 // KeyOptions say what a key may do.
 type KeyOptions struct {
 	// Admin may do anything: in every namespace, to nodes, and to keys.
+	// It is off so that one lab cannot harm another's data (journal 49); nothing was measured. Turn it on for operators'
+	// keys alone.
 	Admin bool `json:"admin"`
 	// Rights are by namespace. One may be given before its namespace exists, and ends when that is deleted.
 	Rights map[string]Right `json:"rights"`

@@ -105,6 +105,9 @@ func (c *Client) GetDrain(ctx context.Context, name string) (Drain, error) {
 // RemoveOptions are the options of RemoveNode.
 type RemoveOptions struct {
 	// Force removes a node that is down even though packs or majorities depend on it.
+	// Groups and repair then go on without it; no gain was measured. It is off because that can give up a pack's last copy
+	// (journal 35 and bug-11). Turn it on only when the node's disk is gone for good, as when two dead nodes each keep the
+	// other from being removed.
 	Force bool
 }
 

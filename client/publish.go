@@ -39,10 +39,15 @@ type PublishOptions struct {
 	Protection string
 	// SkipKnown hashes the larger files first, and uploads only the blocks that the namespace lacks.
 	// It costs a second reading, and does nothing for a publish with a Stream.
+	// What is there already is then not sent; that gain was not measured apart from ResumeAs's. It is off because new data
+	// pays for the reading: 512 MiB took 0.8 to 0.9 s, against about 0.7 (journal 81). Turn it on when much may be there
+	// already.
 	SkipKnown bool
 	// ResumeAs, with SkipKnown, lets a large publish that is cut off go on where it stopped when it is repeated. Its blocks
 	// go ahead, and the transaction that is written holds them; or else one that has this as its author, and expires
 	// if no repeat comes. Sources should be able to seek. Progress is then called from several goroutines.
+	// A repeat after a cut at half moved 55% of the bytes. It is off because little may be in flight: 2 GiB took 5.5 to 6.7
+	// s, against 3.8 to 4.7 (journal 67). Set it for large uploads that may be cut off, as the command line does.
 	ResumeAs string
 	// Progress is told how many of the files' bytes have been sent. The count starts again if the upload does.
 	Progress func(sentBytes int64)

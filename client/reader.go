@@ -22,6 +22,8 @@ type ReadOptions struct {
 	// Length is clipped to the file. 0 means all the rest.
 	Length int64
 	// Large says that the file is expected to be large, so that such reads spread over all gateways.
+	// One gateway's link then does not bound them; that gain was not measured. It is off because small reads are best served
+	// by the namespace's own gateways (journal 61). Turn it on to read large files whole.
 	Large bool
 	// IfMatch makes the read a Conflict unless this is the file's ETag.
 	IfMatch string

@@ -24,6 +24,8 @@ func (a *app) initCommand() *cobra.Command {
 				p.line("with the token, `varve config --endpoint %s --cluster-id %s` gives you its first admin key", args[0], id)
 			})
 		})
+	// This founds a cluster before all its machines are up; no gain was measured. It is off because the silent ones may be a
+	// cluster already (journal, bug-27). Turn it on only when they are known never to have been in one.
 	command.Flags().BoolVar(&options.Force, "force", false, "found it even though some of the node's --join addresses do not answer")
 	tokenFile := addTokenFlag(command)
 	command.PreRun = func(_ *cobra.Command, args []string) {

@@ -50,6 +50,9 @@ func (f *commitFlags) addCommitting(command *cobra.Command) *cobra.Command {
 func (f *commitFlags) addUploading(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.options.Protection, "protection", "", "auto, replicated or erasure, instead of the namespace's own")
+	// This saves the first reading: 512 MiB took about 0.7 s, against 0.8 to 0.9 (journal 81; bug-06 has added a cost
+	// since). It is off because such an upload cannot be resumed, and sends what is there already (journal 67). Turn it on
+	// for new data over a fast, steady link.
 	flags.BoolVar(&f.sendAll, "send-all", false, "upload even the blocks that the namespace already has")
 }
 

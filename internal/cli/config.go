@@ -74,6 +74,8 @@ Both follow from the token and the cluster's ID, for which the endpoints are ask
 	tokenFile := addTokenFlag(command)
 	command.Flags().StringVar(&accessKey, "access-key", "", "the key to write, such as one whose secret has been lost (default: the first admin key)")
 	command.Flags().StringVar(&clusterID, "cluster-id", "", "the cluster's ID, as init and status give it, so that no other cluster at these addresses is taken for it")
+	// With this the config needs no ca.pem; nothing was measured. It is off because the system does not trust the cluster's
+	// own authority (journal 49). Turn it on when the gateways run with --tls-cert.
 	command.Flags().BoolVar(&systemCA, "system-ca", false, "the gateways have your own certificate (--tls-cert), which the system trusts")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		file := append(args, defaultConfigFile())[0]

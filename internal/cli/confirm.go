@@ -16,6 +16,8 @@ import (
 )
 
 func (a *app) addYes(command *cobra.Command) *cobra.Command {
+	// This lets a script go on with nobody to answer; nothing was measured. It is off because lost history cannot be brought
+	// back (journal, bug-new-removal-of-a-successor). Turn it on in scripts that are sure of what they name.
 	command.Flags().BoolVarP(&a.yes, "yes", "y", false, "do not ask before history is lost")
 	return command
 }

@@ -64,6 +64,8 @@ func (a *app) addOfflineCheck(command *cobra.Command) {
 	flags, online := command.Flags(), command.RunE
 	flags.StringVar(&manifest, "manifest", "", "check a local folder against the manifest in `FILE`, offline")
 	flags.StringVar(&digest, "digest", "", "the `SHA256` that the manifest must have, as it was cited")
+	// This lets a download with symbolic links pass; nothing was measured. It is off because a link could otherwise stand in
+	// for a file of the snapshot. Turn it on for a snapshot that has links (journal 67).
 	flags.BoolVar(&check.links, "links", false, "take a symbolic link for a file that holds its target, since the snapshot has some")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if manifest == "" && (digest != "" || check.links) {

@@ -69,6 +69,8 @@ func (a *app) keyCreateCommand() *cobra.Command {
 			return a.print(key, func(p page) { describeKey(p, key) })
 		})
 	rights = addRightsFlags(command, false)
+	// This gives one key every right; nothing was measured. It is off so that one lab cannot harm another's data (journal
+	// 49). Turn it on for operators' keys alone.
 	command.Flags().BoolVar(&options.Admin, "admin", false, "it may do anything: in every namespace, to nodes, and to keys")
 	command.Flags().StringVar(&configFile, "write-config", "", "put the secret in a new config `FILE` for the key's holder, and do not show it")
 	return command

@@ -119,6 +119,9 @@ func (a *app) removeNodeCommand() *cobra.Command {
 		})
 	command.Long = `Say that a node is gone for good. Its disk never serves again, and groups that wait for it go on. Its name can
 join again with an empty directory. A node that is running must be drained first. One that is back on a new disk needs no command.`
+	// This lets groups and repair go on without a dead node; no gain was measured. It is off because that can give up a
+	// pack's last copy (journal 35 and bug-11). Turn it on only when the node's disk is gone for good, as when two dead
+	// nodes each keep the other from being removed.
 	command.Flags().BoolVar(&options.Force, "force", false, "remove a node that is down even though packs or majorities depend on it")
 	return command
 }

@@ -40,6 +40,9 @@ func addSettingsFlags(command *cobra.Command, s *client.Settings) {
 	flags.Var(valueFlag("D+P", &s.Stripe, parseStripe), "stripe", "the data and parity shards that erasure stands for (at first 6+3)")
 	flags.Var(optionalFlag("N", &s.KeepVersions, parseNumber), "keep-versions", "keep at least this many versions")
 	flags.Var(optionalFlag("DURATION", &s.KeepFor, parseDuration), "keep-for", "keep each version at least this long; with both limits 0, nothing expires")
+	// Forgetting keys bounds the rows that they take; the saving was not measured. It is off because a retry that comes
+	// after its key is forgotten is applied again (no journal entry weighs this; 10 says what a key compares). Set it where
+	// jobs make keys without end, to well above their latest retry.
 	flags.Var(optionalFlag("DURATION", &s.KeepKeysFor, parseDuration), "keep-keys-for", "remember each idempotency key this long; 0 (at first) means for ever")
 	flags.Var(valueFlag("SIZE", &s.MaxStagedBytes, positive[uint64](parseSize)), "max-staged", "the most that may be uploaded and not yet committed (at first 16GiB)")
 }
@@ -68,6 +71,8 @@ func (a *app) nsCreateCommand() *cobra.Command {
 		}))
 	addSettingsFlags(command, &options.Settings)
 	flags := command.Flags()
+	// This lets a paper's readers fetch without a key; nothing was measured. It is off because it opens the whole namespace
+	// to anyone (journal 49). Turn it on for data that is published.
 	flags.BoolVar(&public, "public", false, publicHelp)
 	flags.Var(valueFlag("N", &options.Replicas, positive[uint32](parseNumber)), "replicas", "replicas of its metadata: 3 (the default) or 5")
 	flags.Var(valueFlag("SIZE", &options.BlockSize, positive[uint32](parseSize)), "block-size", "the largest block (default 64MiB); it cannot be changed later")

@@ -21,6 +21,8 @@ func (s *selection) addPatterns(command *cobra.Command) {
 }
 
 func (s *selection) addFollowing(command *cobra.Command) {
+	// This publishes the bytes behind a link; nothing was measured. It is off so that a tree comes back as it was (journal
+	// 67), and no file from outside it is published unasked. Turn it on when readers will not have the links' targets.
 	command.Flags().BoolVarP(&s.followLinks, "follow-links", "L", false, "upload the file that a symbolic link points to, instead of the link")
 }
 

@@ -47,6 +47,9 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.StringVar(&config.Zone, "zone", "", "the zone, such as a rack, whose nodes may fail together")
 	flags.StringVar(&config.Machine, "machine", "", "a name that the nodes on one machine's disks share (default: a machine of its own)")
 	flags.StringSliceVar(&config.Roles, "roles", nil, "`ROLES` out of gateway,store,meta (default all)")
+	// This lets a cluster of under ten stores create namespaces that name no protection; no gain was measured. It is off
+	// because a small cluster cannot be told from one that is still forming, whose namespaces would stay weak (journal 46).
+	// Set it on a cluster that is meant to stay small.
 	flags.IntVar(&config.SmallCluster, "small-cluster", 0, "make the protection that is suggested for `N` stores the default of new namespaces")
 	flags.DurationVar(&config.DownAfter, "down-after", 0, "how long a node may be silent before it is marked down (default 10s)")
 	flags.DurationVar(&config.Beat, "beat", 0, "how long a busy gateway gathers small commits; a leader gathers for half as long (default 8ms, or 12ms on one core)")
@@ -64,6 +67,9 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.Var(valueFlag("SIZE", &config.ReserveBytes, parseSize), "reserve-bytes", "refuse shards when the disk has less free than this (default 1GiB)")
 	flags.Var(valueFlag("SIZE", &config.GatewayMemoryBytes, parseSize), "gateway-memory", "memory for blocks in flight (default 576MiB)")
 	flags.Var(valueFlag("SIZE", &config.MaxLogBytes, parseSize), "max-log-bytes", "bound on the shared Raft log (default 256MiB)")
+	// With twelve nodes on 32 cores, 4 each cut the p99 of commits from 905 to 172 ms and their CPU from 1,969 to 1,768 µs,
+	// in single runs (journal 66). It is off because a node that has its machine to itself should use all of it. Set it
+	// where several share one, as `varve dev` does.
 	flags.Uint16Var(&processors, "processors", 0, "run on at most `N` cores at a time, for a node that shares its machine (default all)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
 	flags.Var(valueFlag("FORMAT", &logJSON, parseLogFormat), "log-format", "text or json, on standard error (default text)")

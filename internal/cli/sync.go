@@ -93,6 +93,8 @@ That is not so for another writer in the same branch or transaction.`
 	s.addPatterns(command)
 	s.addFollowing(command)
 	flags := command.Flags()
+	// This makes TO a mirror; nothing was measured. It is off because a wrong FROM would then delete files, and local ones
+	// have no history (journal, bug-15 has such a case). Turn it on when TO should hold nothing else, after a --dry-run.
 	flags.BoolVar(&s.delete, "delete", false, "also delete the files that FROM lacks")
 	flags.BoolVar(&s.dryRun, "dry-run", false, "only list what would change")
 	_ = flags.MarkHidden("recursive") // A sync always is.

@@ -36,10 +36,19 @@ func addTokenFlag(command *cobra.Command) *string {
 // addSecurityFlags returns what completes the config once the flags are parsed.
 func addSecurityFlags(command *cobra.Command, config *node.Config) (settle func() error) {
 	tokenFile, flags := addTokenFlag(command), command.Flags()
+	// With this, clients need no ca.pem; nothing was measured. It is off because the cluster's own authority needs no file
+	// and renews itself (journal 49), and lets a client tell a second cluster from its own (journal, bug-27). Give it where
+	// clients can trust only the system's authorities.
 	flags.StringVar(&config.CertFile, "tls-cert", "", "`FILE` with your own certificate for clients, read again when it changes (default: one from the cluster's authority)")
 	flags.StringVar(&config.KeyFile, "tls-key", "", "`FILE` with that certificate's key")
 	flags.StringSliceVar(&config.Hosts, "tls-host", nil, "a further `NAME` by which clients call this node, such as a load balancer's")
+	// This lets in clients that have no TLS, and saves its CPU (about 0.3 s a GiB at each end, journal 50). It is off
+	// because every request carries its key's secret. Turn it on only behind a proxy that ends TLS, on a network that nobody
+	// else can read.
 	flags.BoolVar(&config.PlainHTTP, "plain-http", false, "take requests without TLS from other machines too, whose keys others may then read")
+	// This spares the token, keys and TLS, and so about 9% of a commit's CPU (journal 50). It is off because whoever reaches
+	// the port may then read, vote and erase (journal, bug-37). Turn it on only for a trial or a measurement, on a closed
+	// network, with data that may be lost.
 	insecure := flags.Bool("insecure", false, "run without a token on an address that is not loopback: whoever reaches the node may do anything")
 	return func() (err error) {
 		switch config.Token, err = trust.FindToken(*tokenFile); {

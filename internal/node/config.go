@@ -88,6 +88,8 @@ type Config struct {
 	Listener net.Listener
 	Dial     membership.Dial
 	// SharesProcess says that the process is not this node's alone, so the node neither limits its memory nor reports on it.
+	// That lets many nodes run in one process; no gain was measured. It is off because a real node must bound its memory.
+	// Turn it on only in tests and in the simulation (journal 36).
 	SharesProcess bool
 }
 

@@ -29,6 +29,9 @@ type Security struct {
 	CertFile, KeyFile string
 	Hosts             []string
 	// PlainHTTP lets clients on other machines do without TLS.
+	// It lets in clients that have no TLS, and spares them its CPU: about 0.3 s a GiB at each end, as measured on a link
+	// between nodes. It is off because every request carries its key's secret (journal 49). Turn it on only behind a proxy
+	// that ends TLS, over a network that nobody else can read. The figure is in journal 50.
 	PlainHTTP bool
 
 	// These are nil without a token.

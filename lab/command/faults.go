@@ -52,9 +52,15 @@ the nodes itself, so it must be run within Varve's source. Their disks lie in th
 	flags.IntVar(&runs.Nodes, "nodes", 12, "how many nodes each begins with")
 	flags.Float64Var(&minutes, "minutes", 2.5, "how long new faults begin, in each run")
 	flags.StringSliceVar(&runs.Each.Only, "only", nil, "keep to the faults, or families of faults, with these `NAMES`")
+	// This meets faults with full queues; what more it finds was not measured. It is off because fewer runs then fit on a
+	// machine (journal 35). Turn it on after a change to batching or admission.
 	flags.BoolVar(&busy, "busy", false, "put about eight times the load on each cluster")
+	// This finds data races, and its slowness once found a bug of slow queries (journal 35 and 40); its cost was not
+	// measured. It is off because the nodes run far slower. Turn it on after a change to locking.
 	flags.BoolVar(&race, "race", false, "build the nodes with the race detector")
 	flags.StringVar(&runs.Keep, "keep", filepath.Join(os.TempDir(), "varve-failures"), "`DIR` for the record, picture, schedule and logs of each run that fails")
+	// This lets a failure be examined on the disks; nothing was measured. It is off because they are large (journal 35
+	// describes the runs). Turn it on to replay a seed that failed.
 	flags.BoolVar(&runs.KeepDisks, "keep-disks", false, "keep its nodes' directories too")
 	return command
 }

@@ -79,12 +79,17 @@ type Config struct {
 	// Beat is how long a busy host gathers proposals and fresh reads (beat.go). With 0 nothing waits, nor does news of a commit.
 	Beat time.Duration
 	// Seconded says that answers wait for a follower to apply their entries, so news of a commit does not wait for a beat.
+	// That spares each answer up to a beat (journal 60), which was not measured apart. It is off for machines that answer
+	// alone, which would only pay more messages. Turn it on where answers are seconded, as a node does (journal,
+	// bug-new-disputed-rows-are-read).
 	Seconded bool
 	// MaxLogBytes bounds the shared log, but while it is stretched for a follower's snapshot; 0 means 256 MiB.
 	MaxLogBytes int64
 	// MustExist says that a host has been opened here before, so that a blank Dir is a loss and not a beginning.
 	MustExist bool
 	// Heal has Open set a damaged log and tables aside, where it would fail. It keeps a small file beside Dir.
+	// The node then needs no operator; no gain was measured. It is off for a host with no peers to refill it, as in tests.
+	// Turn it on where peers can, as a node does (journal 28).
 	Heal bool
 	// CompareEvery is how often a group that has changed compares its replicas' rows, and ScrubEvery how often one
 	// that has not. The files are scrubbed at the shorter of the two. A CompareEvery of 0 means none of it.

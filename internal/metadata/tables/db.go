@@ -164,6 +164,8 @@ func pebbleOptions(d *disk) *pebble.Options {
 	for level := range o.Levels {
 		o.Levels[level].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 		// Rows are mostly hashes and random IDs, and a block that is not compressed is cheap to read again.
+		// Compression would save some disk, which was not measured, and took 8% of the tables' benchmark (journal 53). Turn it
+		// on only if meta disks run short before their cores do.
 		o.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 		// One index block serves a whole table, which spares each point read a level of index.
 		o.Levels[level].IndexBlockSize = 256 << 10

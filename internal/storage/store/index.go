@@ -173,6 +173,8 @@ func (x *index) options() *pebble.Options {
 	}
 	// Every put looks for a name that is not there.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Compression would shrink the index, which is small beside the shards; neither gain nor cost was measured here (journal
+	// 53 has the tables'). Turn it on only if the index comes to matter on a disk.
 	o.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	return o
 }

@@ -51,6 +51,8 @@ type Config struct {
 	// MustExist says that a store has been opened here before, so that a blank Dir is a loss and not a beginning.
 	MustExist bool
 	// AcceptLoss has such a store go on without what is gone, and own up to it by Losses.
+	// Its other shards then serve again; no gain was measured. It is off because a loss that nobody reports is never
+	// repaired. Turn it on only where Losses is passed on, as a node does (journal, bug-14).
 	AcceptLoss bool
 	// TidyEvery is how often the store looks for space to give back; zero means four times a second. A store
 	// that has had next to nothing to do for eight times as long gives back all that it can.

@@ -76,6 +76,8 @@ class Client:
         if_head: int | None = None,
         protection: Protection = "",
         workers: int = 1,
+        # With resume, a repeat after a cut at half moves under 60% of the bytes; its speed was not measured. It is off because
+        # it reads the sources twice (journal 85). Turn it on for large uploads that may be cut off.
         resume: bool = False,
         progress: Progress | None = None,
     ) -> Outcome:
@@ -126,6 +128,8 @@ class Client:
         *,
         message: str = "",
         key: str = "",
+        # follow_links publishes the bytes behind a link; nothing was measured. It is off so that a tree comes back as it was
+        # (journal 67 and 85). Turn it on when readers will not have the links' targets.
         follow_links: bool = False,
         workers: int = 4,
         progress: Progress | None = None,

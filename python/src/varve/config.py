@@ -21,6 +21,9 @@ class Config:
     secret_key: str = field(default="", repr=False)
     #: The authorities that the gateways' certificates may come from. Empty means the system's.
     ca_file: str = ""
+    # only_endpoints makes the client's peers known in advance; no gain was measured. It is off because commits batch better
+    # at a namespace's own gateways (journal 61). Turn it on when traffic must take given addresses, as through a proxy, or
+    # in a test.
     #: Use no gateway but the endpoints, whichever a reply names.
     only_endpoints: bool = False
     #: How long an operation is tried again while it makes no progress.
