@@ -38,7 +38,7 @@ def test_a_move_of_an_uncommitted_file_deletes_only_what_it_has_copied(client, f
         publish(*arguments)
         work.put("a", b"newer")
 
-    with monkeypatch.context() as patch, pytest.raises(varve.Conflict):
+    with monkeypatch.context() as patch, pytest.raises(varve.Unknown, match="a condition failed"):
         patch.setattr(fs, "_publish", overwrite_after)
         fs.mv(work.url("a"), f"{other}/a")
     fs.mv(work.url("a"), f"{other}/a")

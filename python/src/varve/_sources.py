@@ -57,10 +57,19 @@ class Item:
 @contextmanager
 def prepare(changes: Iterable[Change]) -> Iterator[list[Item]]:
     with ExitStack() as spools:
-        items = []
+        items: list[Item] = []
+        # An open file has one position, so all its paths share one reader.
+        opened: dict[int, Item] = {}
         for change in changes:
-            with _reading(change):
-                items.append(_item(change, change.content, spools) if isinstance(change, Put) else Item(change))
+            if not isinstance(change, Put):
+                items.append(Item(change))
+            elif id(change.content) in opened:
+                items.append(replace(opened[id(change.content)], change=change, known={}))
+            else:
+                with _reading(change):
+                    items.append(_item(change, change.content, spools))
+                if hasattr(change.content, "read"):
+                    opened[id(change.content)] = items[-1]
         yield items
 
 

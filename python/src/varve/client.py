@@ -7,7 +7,7 @@ import os
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Any, Literal
 
@@ -161,7 +161,9 @@ class Client:
 
     def join(self, address: Where, *, message: str = "", author: str = "", key: str = "") -> Transaction:
         """Returns a handle on a transaction or a branch that any process began. A `with` block around it commits it."""
-        return Transaction(self, Address.parse(address), None, commit_options(message, author, key, None))
+        if (at := Address.parse(address)).path:
+            raise Invalid(f"{at} has a path, but a transaction or a branch is joined, merged or deleted only as a whole")
+        return Transaction(self, at, None, commit_options(message, author, key, None))
 
     def create_branch(self, address: Where, name: str, *, author: str = "") -> Transaction:
         """Makes a transaction that has a name and does not expire, at the address's version. Its address is NAMESPACE@NAME."""
@@ -232,8 +234,8 @@ class Client:
         """Gives the address at the present version, and keeps that from expiring, for reads that must agree with each other."""
         at = Address.parse(address)
         same = self._same(at)
-        if at.ref and at.moving:
-            at = at.pin(self._base(at, same))
+        if at.ref and (at.moving or "~" in at.ref):
+            at = replace(at, ref=f"v{self._base(at, same)}")
         if at.ref and at.version is None:
             yield str(at)
             return

@@ -29,7 +29,7 @@ from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
 from .client import Client
 from .config import Config
-from .errors import Conflict, Denied, Invalid, NoSuchFile, NotFound
+from .errors import Conflict, Denied, Invalid, NoSuchFile, NotFound, Unknown, VarveError
 from .reader import Reader
 from .records import File
 from .transfers import Progress
@@ -46,6 +46,8 @@ class _Call:
     exits: ExitStack
     pinned: dict[Address, str] = field(default_factory=dict)
     changes: defaultdict[Address, list[Change]] = field(default_factory=lambda: defaultdict(list))
+    #: What moves leave behind elsewhere. It is deleted last.
+    moved: defaultdict[Address, list[Change]] = field(default_factory=lambda: defaultdict(list))
     downloads: list[Wanted] = field(default_factory=list)
     #: Where they go, unless the caller has named each file's place.
     top: Path | None = None
@@ -111,7 +113,7 @@ class VarveFileSystem(AbstractFileSystem):
         name = self._strip_protocol(path)
         if not name or maxdepth is not None and maxdepth < 1:
             return super().find(path, maxdepth, withdirs, detail, **options)
-        found = {entry["name"]: entry for entry in self._list(name, recursive=maxdepth != 1)}
+        found = _by_name(self._list(name, recursive=maxdepth != 1))
         for inner in list(found) if withdirs else ():
             while len(inner := inner.rpartition("/")[0]) >= len(name) and inner not in found:
                 found[inner] = folder(inner)
@@ -223,13 +225,15 @@ class VarveFileSystem(AbstractFileSystem):
             if source.host == to.host or source.namespace == to.namespace and not (move or call.changing[source.host]):
                 changes.append(Copy(source.path, to.path, source_ref="" if source.host == to.host else source.ref, move=move))
                 return
+            if move and to.in_transaction:
+                raise Invalid(f"{source} would be gone even if {to.ref} never commits; copy it, and delete it afterwards")
             # Namespaces share no blocks, and a branch has no version to copy from.
             # The copy commits first, so a failure between the two commits loses nothing.
             content: Any = call.exits.enter_context(self.client.open(self._locate(path1)))
             file = content.raw.file  # One look, since a branch is not pinned.
             changes.append(Put(to.path, content, content_type=file.content_type, metadata=file.metadata))
             if move:
-                call.changes[source.with_path("")].append(Delete(source.path, **_unchanged(file)))
+                call.moved[source.with_path("")].append(Delete(source.path, **_unchanged(file)))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         if isinstance(path, str) and not recursive and not has_magic(path):
@@ -309,7 +313,16 @@ class VarveFileSystem(AbstractFileSystem):
         """fsspec's own would drop the one that is open, with all that has been written to it."""
         if self._intrans:
             raise Invalid("transactions cannot be nested, and one is open already")
-        return super().start_transaction()
+        transaction = super().start_transaction()
+        transaction._started = False  # The caller may yet make it a `with` block.
+        return transaction
+
+    @property
+    def transaction(self) -> Any:
+        """Whoever finds one open here has not begun it, so a `with` block of theirs would be a nested one."""
+        transaction = super().transaction
+        transaction._started |= self._intrans
+        return transaction
 
     # What they share
 
@@ -341,10 +354,28 @@ class VarveFileSystem(AbstractFileSystem):
                 yield call
             finally:
                 self._local.call = None
-            for to, changes in call.changes.items():
-                self._publish(to, changes, progress)
+            self._publish_all(call, progress)
             if call.downloads:
                 download(self.client._session, call.downloads, progress, self._workers)
+
+    def _publish_all(self, call: _Call, progress: Progress) -> None:
+        if not call.moved.keys().isdisjoint(call.changes):
+            raise Invalid("one move cannot both take files out of a namespace or a branch, and write there; make two")
+        places: dict[int, Address] = {}
+        for to, changes in call.changes.items():
+            for put in changes:
+                if isinstance(put, Put) and hasattr(put.content, "read") and places.setdefault(id(put.content), to) != to:
+                    raise Invalid("one open file cannot go to two namespaces or branches, since the first would use it up")
+        written: list[str] = []
+        for to, changes in (call.changes | call.moved).items():
+            try:
+                self._publish(to, changes, progress)
+            except VarveError as error:
+                if not written:
+                    raise
+                # Every other error promises that nothing was applied.
+                raise Unknown(f"the call has written to {', '.join(written)}, and then failed at {to.host}: {error}") from error
+            written.append(to.host)
 
     def _publish(self, to: Address, changes: list[Change], progress: Progress | None = None) -> None:
         try:
@@ -370,7 +401,7 @@ class VarveFileSystem(AbstractFileSystem):
         files = self.client.ls(self._locate(name).as_folder(), recursive=recursive)
         entries = [describe(Address.parse(name), file) for file in files]
         if self._call is not None:
-            self._call.seen.update((entry["name"], entry) for entry in entries)
+            self._call.seen.update(_by_name(entries))
         return entries
 
     def _holds_files(self, at: Address) -> bool:
@@ -385,6 +416,11 @@ class VarveFileSystem(AbstractFileSystem):
             if "/" in self._strip_protocol(path):
                 raise  # The namespace or the version is missing, which says nothing of the file.
             return None
+
+
+def _by_name(entries: list[dict[str, Any]]) -> dict[str, dict[str, Any]]:
+    """A file and a folder may have one name. That then means the file, as it does to `info`."""
+    return {entry["name"]: entry for entry in reversed(entries)}
 
 
 def _raise_if_denied(error: OSError) -> None:

@@ -1,0 +1,125 @@
+"""Calls that did a half of what they were asked, or more than it."""
+
+import io
+import os
+
+import fsspec
+import pytest
+from conftest import eventually, new_namespace
+from test_branches import contents
+
+import varve
+from varve import Put
+
+
+@pytest.fixture
+def fs(client):
+    return fsspec.filesystem("varve", skip_instance_cache=True, **client.storage_options)
+
+
+def test_a_move_into_a_transaction_does_not_delete_what_that_may_never_publish(client, ns, fs):
+    client.put(f"{ns}/head", b"1")
+    client.create_branch(ns, "work")
+    client.put(f"{ns}@work/result", b"the only copy")
+    with pytest.raises(varve.Invalid, match="copy it"), fs.transaction:
+        fs.mv(f"{ns}@work/result", f"{ns}/result")
+        raise varve.Invalid("a later step fails")
+    for source in f"{ns}@work/result", f"{ns}/head":
+        with pytest.raises(varve.Invalid, match="copy it"), client.transaction(ns) as txn:
+            fs.mv(source, txn.url("moved"))
+    assert contents(client, f"{ns}@work") == {"head": b"1", "result": b"the only copy"}
+    with fs.transaction:
+        fs.mv(f"{ns}/head", f"{ns}/moved")
+    fs.mv(f"{ns}@work/result", f"{ns}/result")
+    assert contents(client, ns) == {"moved": b"1", "result": b"the only copy"}
+
+
+def test_a_move_to_several_places_deletes_nothing_before_all_is_copied(client, ns, fs):
+    other, source = new_namespace(client), f"{ns}@work"
+    client.create_branch(ns, "work")
+    client.publish(source, [Put("x", b"1"), Put("y", b"2")])
+    for first in f"{other}/x", f"{source}/z":
+        with pytest.raises(varve.VarveError):
+            fs.mv([f"{source}/x", f"{source}/y"], [first, f"{ns}@absent/y"])
+        assert contents(client, source) == {"x": b"1", "y": b"2"}
+
+
+def test_a_call_of_two_commits_does_not_say_that_nothing_was_applied(client, ns, fs, monkeypatch):
+    other, publish = new_namespace(client), fs.client.publish
+    client.put(f"{ns}/x", b"source")
+
+    def overtaken(to, *arguments, **options):
+        if to.namespace == ns:
+            client.put(f"{ns}/x", b"rewritten")
+        return publish(to, *arguments, **options)
+
+    monkeypatch.setattr(fs.client, "publish", overtaken)
+    with pytest.raises(varve.Unknown, match=other):
+        fs.mv(f"{ns}/x", f"{other}/x")
+    assert (contents(client, ns), contents(client, other)) == ({"x": b"rewritten"}, {"x": b"source"})
+    with pytest.raises(varve.Unknown):
+        fs.pipe({f"{other}/y": b"1", f"{other}@absent/y": b"1"})
+    with pytest.raises(varve.NotFound):
+        fs.pipe({f"{other}@absent/z": b"1", f"{other}/z": b"1"})
+
+
+def test_a_block_does_not_end_the_transaction_that_start_transaction_began(client, ns, fs):
+    fs.start_transaction()
+    fs.pipe(f"{ns}/first-half", b"1")
+    with pytest.raises(varve.Invalid, match="nested"), fs.transaction:
+        pass
+    assert contents(client, ns) == {}
+    fs.end_transaction()
+    with fs.start_transaction():
+        fs.pipe(f"{ns}/next", b"2")
+    assert contents(client, ns) == {"first-half": b"1", "next": b"2"}
+
+
+@pytest.mark.parametrize("kind", ["file", "memory", "pipe"])
+def test_one_open_file_gives_each_of_its_paths_the_same_bytes(client, ns, fs, tmp_path, kind):
+    (tmp_path / "f").write_bytes(b"hello")
+    reading, writing = os.pipe()
+    os.write(writing, b"hello")
+    os.close(writing)
+    with open(tmp_path / "f", "rb") as file, open(reading, "rb") as pipe:
+        content = {"file": file, "memory": io.BytesIO(b"hello"), "pipe": pipe}[kind]
+        with pytest.raises(varve.Invalid, match="one open file"):
+            fs.pipe({f"{ns}/c": content, f"{new_namespace(client)}/c": content})
+        content.read(1)
+        client.publish(ns, [Put("a", content), Put("b", content)], workers=2)
+    assert contents(client, ns) == {"a": b"ello", "b": b"ello"}
+
+
+def test_a_pin_that_counts_back_from_a_version_or_a_snapshot_is_held(client):
+    ns = new_namespace(client, keep_versions=5)
+    for i in range(1, 5):
+        client.put(f"{ns}/a", b"%d" % i)
+    client.create_snapshot(ns, "snap")
+    with client.pinned(f"{ns}@v3~1/a") as second, client.pinned(f"{ns}@snap~1/a") as third:
+        assert client.namespace(ns).transactions == 2
+        for _ in range(9):
+            client.put(f"{ns}/a", b"later")
+        eventually(lambda: not readable(client, f"{ns}@v5/a"))
+        assert (client.read(second), client.read(third)) == (b"2", b"3")
+
+
+def readable(client, address):
+    try:
+        return bool(client.stat(address))
+    except varve.VarveError:
+        return False
+
+
+def test_a_path_after_a_branch_is_not_taken_for_all_of_it(client, ns):
+    client.create_branch(ns, "b").publish([Put("keep/a", b"1"), Put("draft/a", b"2")])
+    for call in client.delete_branch, client.merge_branch, client.join:
+        with pytest.raises(varve.Invalid, match="path"):
+            call(f"{ns}@b/draft/")
+    assert (len(contents(client, f"{ns}@b")), contents(client, ns)) == (2, {})
+
+
+def test_a_file_is_found_beside_a_folder_of_its_name(client, ns, fs):
+    client.publish(ns, [Put("d/a", b"1"), Put("d/a/b", b"2"), Put("d/c", b"3")])
+    assert fs.find(f"{ns}/d", maxdepth=1) == [f"{ns}/d/a", f"{ns}/d/c"]
+    fs.cp(f"{ns}/d/*", f"{ns}/e/")
+    assert fs.find(f"{ns}/e") == [f"{ns}/e/a", f"{ns}/e/c"]
