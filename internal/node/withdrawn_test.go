@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -86,16 +87,66 @@ func TestTheDeletionOfANamespaceThatHadASnapshotWaitsForAReplicaThatReachesNobod
 	l.await("a repeat says that it is gone", func() bool { return client.Code(l.far.DeleteNamespace(ctx, "tiles")) == client.NotFound })
 }
 
-// To wait for longer would be to wait for ever for a node that has died (journal, bug 21).
-func TestARemovalDoesNotWaitForAReplicaThatHasBeenReplaced(t *testing.T) {
-	l, ctx := newLaggardReplacedAfter(t, "draft", 5*time.Second), t.Context()
+// newReplacedLaggard returns once the follower is cut off, and has been replaced.
+func newReplacedLaggard(t *testing.T, repairAfter time.Duration) laggard {
+	s := newSite(t)
+	s.replaceAfter, s.adjustFounded = 5*time.Second, func(config *node.Config) { config.RepairAfter = repairAfter }
+	l := s.foundWithLaggard("draft")
 	l.cut(l.follower, l.rest)
 	l.await("the follower is replaced", func() bool {
-		ns, err := l.far.GetNamespace(ctx, "tiles")
-		return err == nil && !slices.Contains(ns.Replicas, l.follower.Name)
+		return !slices.ContainsFunc(l.rest, func(p *process) bool {
+			m := l.mapAt(p)
+			ns := m.Namespace("tiles")
+			return ns == nil || slices.ContainsFunc(ns.Replicas, func(id uint64) bool {
+				return m.Node(consensus.ReplicaID(id).Peer().Node).Name == l.follower.Name
+			})
+		})
 	})
-	l.removeSnapshot("draft")
-	knownbug.Expect(t, "21", l.answer(ctx, "draft") == "old", "a removed snapshot reads at a replica that has been cut off for so long that it was replaced")
+	return l
+}
+
+func (l laggard) awaitRemoval(name string) {
+	l.t.Helper()
+	l.await("the removal is acknowledged", func() bool {
+		err := l.far.DeleteSnapshot(l.t.Context(), "tiles", name)
+		return err == nil || client.Code(err) == client.NotFound
+	})
+}
+
+func TestARemovalWaitsForAReplicaThatHasBeenReplacedUntilItIsDropped(t *testing.T) {
+	l, ctx := newReplacedLaggard(t, time.Hour), t.Context()
+	for range 2 { // The second finds it removed, and must not say so either.
+		l.wantUnheard("draft", func(c *client.Client) error { return c.DeleteSnapshot(ctx, "tiles", "draft") })
+	}
+	// Its node learns only in its next run that the replica has left.
+	must(t, l.follower.stop())
+	l.heal()
+	l.start(l.follower.Config)
+	l.awaitRemoval("draft")
+	if got := l.answer(ctx, "draft"); got != client.NotFound {
+		t.Fatalf("the removed snapshot gave %q", got)
+	}
+	l.await("no replica is left to wait for but the group's own", func() bool {
+		ns := l.mapAt(l.fellows[0]).Namespace("tiles")
+		return ns != nil && len(ns.Former) == 0
+	})
+}
+
+func TestTheDeletionOfANamespaceThatHadASnapshotWaitsForAReplicaThatHasBeenReplaced(t *testing.T) {
+	l, ctx := newReplacedLaggard(t, time.Hour), t.Context()
+	l.wantUnheard("draft", func(c *client.Client) error { return c.DeleteSnapshot(ctx, "tiles", "draft") })
+	for range 2 { // The second has only the tombstone to go by.
+		l.wantUnheard("v1", func(c *client.Client) error { return c.DeleteNamespace(ctx, "tiles") })
+	}
+	l.heal()
+	l.await("a repeat says that it is gone", func() bool { return client.Code(l.far.DeleteNamespace(ctx, "tiles")) == client.NotFound })
+}
+
+// To wait for longer would be to wait for ever for a node that has died (journal, bug 21).
+func TestARemovalDoesNotWaitForAReplicaWhoseNodeIsWrittenOff(t *testing.T) {
+	l := newReplacedLaggard(t, 10*time.Second)
+	l.awaitRemoval("draft")
+	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removed snapshot reads at a replica that has been cut off for so long that its node was written off")
 }
 
 // Callers take Settle's word for the request's own.
@@ -134,9 +185,6 @@ func TestARemovalDoesNotWaitForTheOriginalOfACopiedNode(t *testing.T) {
 	copied := l.follower.Config
 	copied.FS, copied.Advertise = l.follower.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), "copy:1"
 	l.start(copied)
-	l.await("the removal is acknowledged", func() bool {
-		err := l.far.DeleteSnapshot(t.Context(), "tiles", "draft")
-		return err == nil || client.Code(err) == client.NotFound
-	})
+	l.awaitRemoval("draft")
 	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removed snapshot reads at the original of a copied node, which is cut off")
 }

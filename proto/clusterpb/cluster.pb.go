@@ -98,20 +98,23 @@ const (
 	// A voter that was lost runs again. It may be leaving.
 	Act_ACT_FIND   Act = 7
 	Act_ACT_REHOME Act = 9
+	// The node of a former replica has dropped it.
+	Act_ACT_FORGET Act = 537
 )
 
 // Enum value maps for Act.
 var (
 	Act_name = map[int32]string{
-		0: "ACT_UNSPECIFIED",
-		1: "ACT_ENLIST",
-		2: "ACT_ADMIT",
-		3: "ACT_CONFIRM",
-		4: "ACT_DISMISS",
-		5: "ACT_STRIKE",
-		6: "ACT_LOSE",
-		7: "ACT_FIND",
-		9: "ACT_REHOME",
+		0:   "ACT_UNSPECIFIED",
+		1:   "ACT_ENLIST",
+		2:   "ACT_ADMIT",
+		3:   "ACT_CONFIRM",
+		4:   "ACT_DISMISS",
+		5:   "ACT_STRIKE",
+		6:   "ACT_LOSE",
+		7:   "ACT_FIND",
+		9:   "ACT_REHOME",
+		537: "ACT_FORGET",
 	}
 	Act_value = map[string]int32{
 		"ACT_UNSPECIFIED": 0,
@@ -123,6 +126,7 @@ var (
 		"ACT_LOSE":        6,
 		"ACT_FIND":        7,
 		"ACT_REHOME":      9,
+		"ACT_FORGET":      537,
 	}
 )
 
@@ -669,7 +673,9 @@ type Namespace struct {
 	Epoch      uint64      `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ReplicaSet *ReplicaSet `protobuf:"bytes,8,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
 	// An earlier namespace had its name, or may have had. It is never unset.
-	Successor     bool `protobuf:"varint,205,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor bool `protobuf:"varint,205,opt,name=successor,proto3" json:"successor,omitempty"`
+	// Replicas that have left it, oldest first, and whose nodes have not said that they dropped them. They may still serve snapshots.
+	Former        []uint64 `protobuf:"fixed64,535,rep,packed,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +771,13 @@ func (x *Namespace) GetSuccessor() bool {
 		return x.Successor
 	}
 	return false
+}
+
+func (x *Namespace) GetFormer() []uint64 {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 // ReplicaSet says where a group's replicas are, and where they are going.
@@ -1742,7 +1755,9 @@ type ReplicaChange struct {
 	Replaces uint64 `protobuf:"fixed64,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	StandIn  bool   `protobuf:"varint,6,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	// For ACT_REHOME, which names no replica.
-	Home          uint32 `protobuf:"varint,7,opt,name=home,proto3" json:"home,omitempty"`
+	Home uint32 `protobuf:"varint,7,opt,name=home,proto3" json:"home,omitempty"`
+	// For ACT_STRIKE: a leaving replica is listed as former. Unset in older logs.
+	Remember      bool `protobuf:"varint,536,opt,name=remember,proto3" json:"remember,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1824,6 +1839,13 @@ func (x *ReplicaChange) GetHome() uint32 {
 		return x.Home
 	}
 	return 0
+}
+
+func (x *ReplicaChange) GetRemember() bool {
+	if x != nil {
+		return x.Remember
+	}
+	return false
 }
 
 type CreateNamespace struct {
@@ -2079,7 +2101,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xcb\x02\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xe4\x02\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2090,7 +2112,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12:\n" +
 	"\vreplica_set\x18\b \x01(\v2\x19.varve.cluster.ReplicaSetR\n" +
 	"replicaSet\x12\x1d\n" +
-	"\tsuccessor\x18\xcd\x01 \x01(\bR\tsuccessor\"\x9e\x01\n" +
+	"\tsuccessor\x18\xcd\x01 \x01(\bR\tsuccessor\x12\x17\n" +
+	"\x06former\x18\x97\x04 \x03(\x06R\x06former\"\x9e\x01\n" +
 	"\n" +
 	"ReplicaSet\x122\n" +
 	"\breplicas\x18\x01 \x03(\v2\x16.varve.cluster.ReplicaR\breplicas\x12\x1e\n" +
@@ -2194,7 +2217,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05force\x18\x04 \x01(\bR\x05force\"s\n" +
 	"\x0eChangeReplicas\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.varve.cluster.ReplicaChangeR\achanges\x12)\n" +
-	"\x05homes\x18\x02 \x03(\v2\x13.varve.cluster.HomeR\x05homes\"\xcf\x01\n" +
+	"\x05homes\x18\x02 \x03(\v2\x13.varve.cluster.HomeR\x05homes\"\xec\x01\n" +
 	"\rReplicaChange\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1d\n" +
 	"\n" +
@@ -2203,7 +2226,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03act\x18\x04 \x01(\x0e2\x12.varve.cluster.ActR\x03act\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
-	"\x04home\x18\a \x01(\rR\x04home\"\xda\x01\n" +
+	"\x04home\x18\a \x01(\rR\x04home\x12\x1b\n" +
+	"\bremember\x18\x98\x04 \x01(\bR\bremember\"\xda\x01\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -2222,7 +2246,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vSTAGE_VOTER\x10\x00\x12\x11\n" +
 	"\rSTAGE_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eSTAGE_ADMITTED\x10\x02\x12\x11\n" +
-	"\rSTAGE_LEAVING\x10\x03*\x97\x01\n" +
+	"\rSTAGE_LEAVING\x10\x03*\xa8\x01\n" +
 	"\x03Act\x12\x13\n" +
 	"\x0fACT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2235,7 +2259,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\bACT_LOSE\x10\x06\x12\f\n" +
 	"\bACT_FIND\x10\a\x12\x0e\n" +
 	"\n" +
-	"ACT_REHOME\x10\tB4Z2github.com/tidewater-imaging/varve/proto/clusterpbb\x06proto3"
+	"ACT_REHOME\x10\t\x12\x0f\n" +
+	"\n" +
+	"ACT_FORGET\x10\x99\x04B4Z2github.com/tidewater-imaging/varve/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_cluster_proto_rawDescOnce sync.Once

@@ -184,6 +184,11 @@ func (m *Namespace) CloneVT() *Namespace {
 		copy(tmpContainer, rhs)
 		r.Replicas = tmpContainer
 	}
+	if rhs := m.Former; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Former = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -571,6 +576,7 @@ func (m *ReplicaChange) CloneVT() *ReplicaChange {
 	r.Replaces = m.Replaces
 	r.StandIn = m.StandIn
 	r.Home = m.Home
+	r.Remember = m.Remember
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1178,6 +1184,17 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Former) > 0 {
+		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Former[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Former)*8))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xba
 	}
 	if m.Successor {
 		i--
@@ -2227,6 +2244,18 @@ func (m *ReplicaChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Remember {
+		i--
+		if m.Remember {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Home != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Home))
 		i--
@@ -2713,6 +2742,9 @@ func (m *Namespace) SizeVT() (n int) {
 	if m.Successor {
 		n += 3
 	}
+	if len(m.Former) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Former)*8)) + len(m.Former)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3131,6 +3163,9 @@ func (m *ReplicaChange) SizeVT() (n int) {
 	}
 	if m.Home != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Home))
+	}
+	if m.Remember {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4759,6 +4794,58 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Successor = bool(v != 0)
+		case 535:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Former = append(m.Former, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Former) == 0 {
+					m.Former = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Former = append(m.Former, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Former", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7011,6 +7098,26 @@ func (m *ReplicaChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 536:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Remember", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Remember = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,7 @@ const (
 	maxHandOverDowns = 32
 )
 
-// reconciler looks after this node's replicas: it reports those that are lost, and takes the steps of the groups that it leads.
+// reconciler looks after this node's replicas: it reports those that are lost or dropped, and takes the steps of the groups that it leads.
 type reconciler struct {
 	*Manager
 	charges  map[uint64]*charge
@@ -99,9 +99,9 @@ func (u *reconciler) follow(m *cluster.Map) {
 	if m.Epoch() == u.followed {
 		return
 	}
-	u.adopt(cluster.RootGroup, m.ReplicaSet(cluster.RootGroup))
+	u.adopt(m, cluster.RootGroup)
 	for _, ns := range m.Since(u.followed).Namespaces {
-		u.adopt(ns.Id, ns.ReplicaSet)
+		u.adopt(m, ns.Id)
 	}
 	if u.followed < m.ArchivedEpoch() {
 		maps.DeleteFunc(u.charges, func(group uint64, _ *charge) bool { return m.ReplicaSet(group) == nil })
@@ -109,9 +109,17 @@ func (u *reconciler) follow(m *cluster.Map) {
 	u.followed = m.Epoch()
 }
 
-func (u *reconciler) adopt(group uint64, replicaSet *clusterpb.ReplicaSet) {
-	for _, replica := range replicaSet.GetReplicas() {
-		if id := consensus.ReplicaID(replica.Id); id.Peer() == u.self {
+// adopt takes charge of this node's replica of a group. A former one comes first, as it is dropped before the next is made.
+func (u *reconciler) adopt(m *cluster.Map, group uint64) {
+	var listed []uint64
+	if replicaSet := m.ReplicaSet(group); replicaSet != nil {
+		listed = append(listed, m.NamespaceByID(group).GetFormer()...)
+		for _, replica := range replicaSet.Replicas {
+			listed = append(listed, replica.Id)
+		}
+	}
+	for _, replica := range listed {
+		if id := consensus.ReplicaID(replica); id.Peer() == u.self {
 			if c := u.charges[group]; c == nil || c.id != id {
 				u.charges[group] = &charge{group: group, id: id}
 			}
@@ -128,8 +136,16 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 	for _, c := range u.charges {
 		replicaSet := m.ReplicaSet(c.group)
 		replica := cluster.ReplicaOf(replicaSet, c.id)
+		if replica == nil && replicaSet != nil && m.Former(c.group, c.id) {
+			// Removals of snapshots wait for it, until the root knows that it is gone.
+			if status, hosted := u.Host.Status(c.group); !hosted || status.Self != c.id {
+				u.begin(ctx, m, c, step{report, c.id, clusterpb.Act_ACT_FORGET})
+			}
+			changing = true
+			continue
+		}
 		if replica == nil { // A peer's delta has changed the replica set without raising its epoch.
-			u.adopt(c.group, replicaSet)
+			u.adopt(m, c.group)
 			continue
 		}
 		status, leads := u.leading(c.group)

@@ -30,7 +30,9 @@ func (s *Manager) take(ctx context.Context, m *cluster.Map, group uint64, next s
 		if next.act == clusterpb.Act_ACT_LOSE {
 			s.Log.Warn("a replica is lost, or does not catch up", "group", groupName(m, group), "replica", next.replica)
 		}
-		s.reports.add(&clusterpb.ReplicaChange{Group: group, SeenEpoch: m.ReplicaSet(group).Epoch, Replica: uint64(next.replica), Act: next.act})
+		s.reports.add(&clusterpb.ReplicaChange{
+			Group: group, SeenEpoch: m.ReplicaSet(group).Epoch, Replica: uint64(next.replica), Act: next.act, Remember: next.act == clusterpb.Act_ACT_STRIKE,
+		})
 		return nil
 	}
 	if err == nil {
@@ -45,7 +47,7 @@ func (s *Manager) take(ctx context.Context, m *cluster.Map, group uint64, next s
 // A replica that is struck is erased, and it may have helped to commit what only one other disk has. So a read is
 // not enough then: the members that remain must commit an entry by themselves.
 func (s *Manager) confirm(ctx context.Context, m *cluster.Map, group uint64, next step) error {
-	ownReplica := next.replica.Peer() == s.self && (next.act == clusterpb.Act_ACT_LOSE || next.act == clusterpb.Act_ACT_FIND)
+	ownReplica := next.replica.Peer() == s.self && (next.act == clusterpb.Act_ACT_LOSE || next.act == clusterpb.Act_ACT_FIND || next.act == clusterpb.Act_ACT_FORGET)
 	if ownReplica || next.action == handOver {
 		return nil
 	}

@@ -42,6 +42,7 @@ func (m *Map) AfterChanges(command *clusterpb.ChangeReplicas) *clusterpb.Delta {
 		}
 		namespace := m.NamespaceByID(change.Group).CloneVT()
 		namespace.Replicas, namespace.ReplicaSet, namespace.Epoch = votersOf(replicaSet), replicaSet, delta.Epoch
+		namespace.Former = m.formerAfter(change, namespace)
 		delta.Namespaces = append(delta.Namespaces, namespace)
 	}
 	if len(changed)+len(delta.Homes) == 0 {
@@ -56,6 +57,8 @@ func (m *Map) changeReplica(replicaSet *clusterpb.ReplicaSet, change *clusterpb.
 	switch act := change.Act; {
 	case act == clusterpb.Act_ACT_REHOME:
 		replicaSet.Home = change.Home
+	case act == clusterpb.Act_ACT_FORGET:
+		return m.Former(change.Group, consensus.ReplicaID(change.Replica))
 	case replica == nil:
 		return act == clusterpb.Act_ACT_ENLIST && m.enlist(replicaSet, change)
 	case act == clusterpb.Act_ACT_ADMIT && replica.Stage == Learner && !replica.Lost:
@@ -74,6 +77,20 @@ func (m *Map) changeReplica(replicaSet *clusterpb.ReplicaSet, change *clusterpb.
 		return false
 	}
 	return true
+}
+
+// formerAfter returns the former replicas of a namespace whose replica set has just taken a change. Nobody reads from a learner,
+// or waits for a lost replica. They have only the room in the map that the replicas leave, so the oldest may have to go.
+func (m *Map) formerAfter(change *clusterpb.ReplicaChange, namespace *clusterpb.Namespace) []uint64 {
+	former, id := namespace.Former, consensus.ReplicaID(change.Replica)
+	switch act := change.Act; {
+	case act == clusterpb.Act_ACT_FORGET:
+		former = slices.DeleteFunc(former, func(other uint64) bool { return other == change.Replica })
+	case act == clusterpb.Act_ACT_STRIKE && change.Remember && m.Replica(change.Group, id).Stage == Leaving && !m.Lost(change.Group, id):
+		former = append(former, change.Replica)
+	}
+	room := max(0, maxReplicas-len(namespace.ReplicaSet.Replicas))
+	return former[max(0, len(former)-room):]
 }
 
 // enlist allows one newcomer at a time. It allows none on an incarnation that has a replica, even a lost one: that

@@ -112,3 +112,43 @@ func TestFoundersShareNoMachineIfTheyCanHelpIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatLeavesIsFormerUntilItIsDroppedOrCrowdedOut(t *testing.T) {
+	r := newRoot(t)
+	r.expect("", create(100, "tiles", 0))
+	r.grow(2, "ab")
+	admit, confirm, dismiss := clusterpb.Act_ACT_ADMIT, clusterpb.Act_ACT_CONFIRM, clusterpb.Act_ACT_DISMISS
+	pass := func(remember bool, acts ...clusterpb.Act) uint64 {
+		enlist := r.enlist(100, 2)
+		r.takes(true, enlist)
+		id := enlist.GetChangeReplicas().Changes[0].Replica
+		for _, act := range acts {
+			r.takes(true, r.changeReplicas(100, act, id))
+		}
+		strike := r.changeReplicas(100, clusterpb.Act_ACT_STRIKE, id)
+		strike.GetChangeReplicas().Changes[0].Remember = remember
+		r.takes(true, strike)
+		return id
+	}
+	expect := func(want ...uint64) {
+		t.Helper()
+		if got := r.cache.Map().Namespace("tiles").Former; !slices.Equal(got, want) {
+			t.Fatalf("the former replicas are %x, not %x", got, want)
+		}
+	}
+	pass(false, admit, confirm, dismiss) // as in an older log
+	pass(true)
+	pass(true, admit, confirm, clusterpb.Act_ACT_LOSE, dismiss)
+	expect()
+	first, second := pass(true, admit, confirm, dismiss), pass(true, admit, dismiss)
+	expect(first, second)
+	r.takes(true, r.changeReplicas(100, clusterpb.Act_ACT_FORGET, first))
+	r.takes(false, r.changeReplicas(100, clusterpb.Act_ACT_FORGET, first))
+	r.takes(false, r.changeReplicas(cluster.RootGroup, clusterpb.Act_ACT_FORGET, second))
+	expect(second)
+	var newest []uint64
+	for range 8 { // With the founder they are as many as a group may have replicas.
+		newest = append(newest, pass(true, admit, confirm, dismiss))
+	}
+	expect(newest...)
+}

@@ -69,6 +69,12 @@ func (m *Map) Left(group uint64, id consensus.ReplicaID) bool {
 	return replicaSet != nil && id.Generation() <= replicaSet.Generation && ReplicaOf(replicaSet, id) == nil
 }
 
+// Former reports whether a replica has left a live namespace, and its node has yet to say that it dropped it.
+func (m *Map) Former(group uint64, id consensus.ReplicaID) bool {
+	namespace := m.NamespaceByID(group)
+	return namespace.GetTombstone() == nil && slices.Contains(namespace.GetFormer(), uint64(id))
+}
+
 // Leaders returns every replica that may lead a group: its voters, and one that is about to be.
 func (m *Map) Leaders(group uint64) []uint64 {
 	voters := m.root
