@@ -32,11 +32,20 @@ The Go and Python clients end a removal's doubt by sending it again. The promise
 - After a restart a replica served as soon as it had recovered, before it had caught up. It now gives no word of its own until it has the log that its recovery named, and has applied any removal there that bears on the read (`consensus.MayLack`).
   So an outage that begins in that moment refuses the read. This one was found by reading, and is tested only in `consensus`.
 
+**A replica that was replaced.** The removal did not wait for one, since the map forgot a replica that had left.
+Found by: the promise check (P28, seed 8205, `cut_zone`). A zone was cut off with the namespace's leader, whose replica was replaced 10 s later, by that check's short timers. Within about a second a snapshot
+was removed, in 45 ms, and a gateway in that zone listed it. The node was written off 4 s after that.
+
+Now a leaving replica that is struck stays in its namespace's record as *former* (`cluster/changes.go`), and a removal tells it and waits for it like any other. Its own node takes it off the list once it has dropped it (`ACT_FORGET`),
+so after an ordinary move the list is empty again at once. The list is in the root's rows, so it outlasts restarts, and it stays with a tombstone. Learners are not listed, since no gateway reads from one.
+A strike in an older log lacks the field that asks for this, and applies as before.
+
 **What is left**, each only at a gateway that is cut off with that replica. What is served is always what the snapshot held, since its name is never given again.
-- A replica that has been replaced (after a minute) or written off (after ten) is not waited for. It cannot be told from a dead one, and to wait for those would be to need an operator after every loss, against P39.
+- A replica whose node has been written off (after ten minutes) or removed, or that is listed as lost, is not waited for. It cannot be told from a dead one, and to wait for those would be to need an operator after every loss, against P39.
   Nor can it give up by itself after a time, for then the last replica of a group would stop serving its snapshots too, against P37. So P28, P37 and P39 cannot all hold here, and this way no byte is wrong and none out of reach.
-  The promise check met this (P28, seed 8205, `cut_zone`), and fails when it does. A zone was cut off with the namespace's leader, whose replica was replaced 10 s later, by that check's short timers. Within about a second a snapshot
-  was removed, in 45 ms, and a gateway in that zone listed it. The node was written off 4 s after its replacement, so a removal that waited until then would have spared this run, but not a longer cut. That was not tried: the map forgets a replica that has left.
+  The promise check writes a node off after 10 s, so a long cut can still make it fail. The checker of `test/promises` and of the simulation cannot fail by this: its jobs never read a snapshot once they have sent its removal.
+- The map has room for nine replicas of a namespace, former ones included, and beyond that the oldest former one is forgotten. For a group of three that takes six more that have left and not been dropped.
+  Nor does it have those that left under an older format. And the gateway goes by its own map, so it misses a replica that both came and left since that.
 - The paused original of a copied node is not told, since its copy answers.
 - A reader who gives the ID of a deleted namespace that never had a snapshot is served. Either the removal or the read must pay, and both were tried and undone.
   *The removal waits there too.* With one replica dead, every `ns rm` and `DeleteBucket` then ends in `unknown` until that is written off, ten minutes later, since a deleted namespace's replicas are not replaced.
@@ -44,11 +53,13 @@ The Go and Python clients end a removal's doubt by sending it again. The promise
   *The ID does not stand in for the root's word.* Then such a namespace's versions do not read at all while its group and the root are down, against P37: `TestTheLastReplicaOfAClusterSaysHowToRead…` failed, and so did the second of those.
 
 **The tests.** `TestAMajorityVouchesFor…`, `TestAReplicaThatIsBehindVouches…`, `TestARemovedSnapshotIsGone…` (three), `TestALaneOfCalls…`, `TestASnapshotReadsAtAReplicaThatReachesNobody`, `TestTheDeletionOfANamespaceThatHadASnapshotWaits…`,
-`TestALaggardThatWasToldOfARemoval…`, `TestSettleWaitsForTheReplicas…`, `TestARemovedSnapshotStaysGone…`, `TestAReplicaThatHasRecoveredOwns…`.
-Expected failures: `TestARemovalDoesNotWaitForAReplicaThatHasBeenReplaced`, `TestARemovalDoesNotWaitForTheOriginalOfACopiedNode`, `TestADeletedNamespacesVersionIsNotServed…`.
+`TestALaggardThatWasToldOfARemoval…`, `TestSettleWaitsForTheReplicas…`, `TestARemovedSnapshotStaysGone…`, `TestAReplicaThatHasRecoveredOwns…`,
+`Test…WaitsForAReplicaThatHasBeenReplaced…` (two), `TestAReplicaThatLeavesIsFormer…`.
+Expected failures: `TestARemovalDoesNotWaitForAReplicaWhoseNodeIsWrittenOff`, `TestARemovalDoesNotWaitForTheOriginalOfACopiedNode`, `TestADeletedNamespacesVersionIsNotServed…`.
 
 **The cost.** These reads now go to the leader, take a ReadIndex round, and wake an idle group; followers no longer share them. They wait for an election, and 4 to 12 s for a leader that is too slow or out of this gateway's reach. They are refused if a majority then does not vouch.
 In an outage a gateway's first read waits 4 to 6 s, and each costs about 30 small messages. In that state a query gets 4 s, not 10. Nodes have one new kind of call, and queries and answers new fields.
 
-**While one replica is dead, removals end in `unknown`**, after the client's whole time for retries: until it is back, replaced or written off. A removal takes one more fresh read, and a call to each replica.
+**While one replica is dead, removals end in `unknown`**, after the client's whole time for retries: until it is back, or its node is written off or removed. By default that is ten minutes, where its replacement used to end the wait after one.
+A removal takes one more fresh read, and a call to each replica. Each move of a replica takes one more change of the map, which has a new field and a new act for it.
 That call is new. A node of ac70e00 counts as told once it has applied the removal. A removal's entry and its recorded outcome have one new field each.
