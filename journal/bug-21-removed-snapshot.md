@@ -39,6 +39,7 @@ was removed, in 45 ms, and a gateway in that zone listed it. The node was writte
 Now a leaving replica that is struck stays in its namespace's record as *former* (`cluster/changes.go`), and a removal tells it and waits for it like any other. Its own node takes it off the list once it has dropped it (`ACT_FORGET`),
 so after an ordinary move the list is empty again at once. The list is in the root's rows, so it outlasts restarts, and it stays with a tombstone. Learners are not listed, since no gateway reads from one.
 A strike in an older log lacks the field that asks for this, and applies as before.
+That run of the promise check was repeated once, and passed. A seed does not fix its timing, so the tests are the proof: without the wait, both are served the removed snapshot.
 
 **What is left**, each only at a gateway that is cut off with that replica. What is served is always what the snapshot held, since its name is never given again.
 - A replica whose node has been written off (after ten minutes) or removed, or that is listed as lost, is not waited for. It cannot be told from a dead one, and to wait for those would be to need an operator after every loss, against P39.
