@@ -26,7 +26,12 @@ type File struct {
 	ETag string `json:"etag,omitempty"`
 	// Blocks are in a Stat, and in a listing that asks for them, where each has only its hash and size.
 	Blocks []Block `json:"blocks,omitzero"`
+
+	written uint64
 }
+
+// IsSameWrite reports whether two looks at one path found the same write of it, in a transaction or a branch too.
+func (f File) IsSameWrite(other File) bool { return f.Version == other.Version && f.written == other.written }
 
 // IsFolder reports whether the entry stands for all that lies under its path.
 func (f File) IsFolder() bool { return strings.HasSuffix(f.Path, "/") }
@@ -159,7 +164,7 @@ func (c *Client) Files(ctx context.Context, prefix Address, options ListOptions)
 func decodeFile(f *varvepb.File) File {
 	file := File{
 		Path: f.GetPath(), Size: int64(f.GetSize()), Version: f.GetVersion(), ETag: f.GetEtag(),
-		ContentType: f.GetContentType(), Metadata: f.GetMetadata(), Modified: decodeTime(f.GetModifiedUnixMs()),
+		ContentType: f.GetContentType(), Metadata: f.GetMetadata(), Modified: decodeTime(f.GetModifiedUnixMs()), written: f.GetWritten(),
 	}
 	for _, b := range f.GetBlocks() {
 		file.Blocks = append(file.Blocks, Block{SHA256: b.Sha256, Size: int64(b.Size)})

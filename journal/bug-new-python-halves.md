@@ -1,4 +1,4 @@
-# New bug. Five calls in Python did half of their work, or more than it
+# New bug. Six calls in Python did half of their work, or more than it
 
 **Found by** an independent tester of the clients, in plain use.
 
@@ -9,7 +9,8 @@
 | `pinned("ns@v3~1")` held nothing, so its version expired inside the block. | It was taken for a name. | Any ref that counts back is resolved and held. |
 | `delete_branch("ns@b/draft/")` deleted the whole branch, and `merge_branch` merged all of it. | The path was dropped. | `join`, which both use, refuses a path. |
 | With `d/a` and `d/a/b`, a search of one level and `cp("d/*")` left out the file `d/a`. | The folder took its name. | The name means the file, as it does to `info`. |
+| A forked child that left a `pinned` block ended its parent's hold. | Nothing asked which process it was. | Only the process that took a hold ends it. |
 
-**Tests.** The last five of `python/tests/test_halves.py`.
+**Tests.** One for each in `python/tests/test_halves.py`.
 
 **Cost.** A pin that counts back takes as many requests as any other.

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -68,6 +70,16 @@ Within a namespace no bytes move. Between two, or out of a branch or a transacti
 }
 
 func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Address, f *commitFlags) error {
+	if f.options.Key != "" && (from.Namespace != to.Namespace || names.MayTakeWrites(from.Ref)) {
+		// Such a source is looked at before the log sees the key, and may be gone by the time of a repeat.
+		digest := sha256.Sum256(fmt.Appendf(nil, "cp %q %q", from, to.Path))
+		f.options.KeyDigest = digest[:]
+		if earlier, err := f.askKey(ctx, c, to); err != nil {
+			return err
+		} else if earlier.Replayed {
+			return a.printOutcome(earlier, to.Namespace, earlier, "")
+		}
+	}
 	changing, err := c.MayChange(ctx, from)
 	if err != nil {
 		return err
@@ -129,12 +141,12 @@ func copyAcross(ctx context.Context, c *client.Client, from, to client.Address, 
 	var b batch
 	var mu sync.Mutex
 	// A listing lacks the metadata, so each file takes a Stat.
-	add := func(statCtx context.Context, file client.Address) error {
-		stat, err := c.Stat(statCtx, file)
+	add := func(statCtx context.Context, file seenFile) error {
+		stat, err := file.stat(statCtx, c)
 		if err != nil {
 			return err
 		}
-		source := client.Opener(stat.Size, func() (io.ReadCloser, error) { return openAsSeen(ctx, c, file, stat) })
+		source := client.Opener(stat.Size, func() (io.ReadCloser, error) { return openAsSeen(ctx, c, file.Address, stat) })
 		if !changing {
 			source = source.WithBlocks(stat.Blocks)
 		}
@@ -146,7 +158,7 @@ func copyAcross(ctx context.Context, c *client.Client, from, to client.Address, 
 		return nil
 	}
 	if !isFolder(from.Path) {
-		err := add(ctx, from)
+		err := add(ctx, seenFile{Address: from})
 		return b, err
 	}
 	_, err := walk(ctx, c, from, &progress{}, add)

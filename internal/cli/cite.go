@@ -7,7 +7,9 @@ import (
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -60,10 +62,17 @@ func findSnapshot(ctx context.Context, c *client.Client, namespace, name string)
 	}, nil
 }
 
-// writeWhole leaves no part of a file that could pass for the whole. Without a name it keeps nothing.
+// writeWhole leaves no part of a file that could pass for the whole, and a failure spares the one that was there.
+// Without a name it keeps nothing.
 func writeWhole(ctx context.Context, name string, write func(io.Writer) error) error {
 	if name == "" {
 		return write(io.Discard)
+	}
+	if target, err := filepath.EvalSymlinks(name); err == nil && !strings.HasPrefix(name, "/dev/") && !strings.HasPrefix(name, "/proc/") {
+		name = target
+	}
+	if old, err := os.Lstat(name); err == nil && old.Mode().IsRegular() {
+		return replaceWhole(name, old.Mode(), write)
 	}
 	file, out, err := openOutput(ctx, name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
@@ -71,6 +80,20 @@ func writeWhole(ctx context.Context, name string, write func(io.Writer) error) e
 	}
 	if err = errors.Join(write(out), file.Close()); err != nil {
 		_ = os.Truncate(name, 0)
+	}
+	return err
+}
+
+func replaceWhole(name string, mode os.FileMode, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(name), partialPrefix+"*"+partialSuffix)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), name)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
 	}
 	return err
 }

@@ -47,8 +47,9 @@ type fetcher struct {
 }
 
 // download says how the local file differed, which has no Kind if it did not. A time alone is mended, and does not count.
-func (f fetcher) download(ctx context.Context, file client.Address, name string) (client.Difference, error) {
-	stat, err := f.client.Stat(ctx, file)
+func (f fetcher) download(ctx context.Context, seen seenFile, name string) (client.Difference, error) {
+	file := seen.Address
+	stat, err := seen.stat(ctx, f.client)
 	if err != nil {
 		return client.Difference{}, err
 	}
@@ -151,12 +152,12 @@ func (f fetcher) compare(ctx context.Context, remote client.File, want attribute
 }
 
 // openAsSeen opens a file for one who goes by its Stat. In a branch or a transaction another file may have taken its place,
-// whose bytes must not get the type and metadata of the first.
+// whose bytes must not pass for those of the first.
 func openAsSeen(ctx context.Context, c *client.Client, file client.Address, seen client.Stat) (*client.VerifiedReader, error) {
 	r, err := c.OpenVerified(ctx, file.Pin(seen.At))
-	if err == nil && (r.ContentType != seen.ContentType || !maps.Equal(r.Metadata, seen.Metadata)) {
+	if err == nil && (r.ETag != seen.ETag || r.ContentType != seen.ContentType || !maps.Equal(r.Metadata, seen.Metadata)) {
 		_ = r.Close()
-		return nil, errs.New(errs.Conflict, "%s has been replaced while it was being read", file)
+		return nil, replacedMeanwhile(file)
 	}
 	return r, err
 }

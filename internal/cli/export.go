@@ -18,7 +18,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/cite"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -35,10 +37,13 @@ func exportManifest(ctx context.Context, c *client.Client, snapshot client.Addre
 	if file == "" {
 		return "", nil
 	}
-	cited, err := findSnapshot(ctx, c, snapshot.Namespace, snapshot.Ref)
-	if err != nil {
+	// The list of snapshots needs a majority, and a rescue from the last replica has none.
+	if changing, err := c.MayChange(ctx, snapshot); err != nil {
 		return "", err
+	} else if changing || !names.MayTakeWrites(snapshot.Ref) {
+		return "", errs.New(errs.NotFound, "%s has no snapshot %.80q", snapshot.Namespace, snapshot.Ref)
 	}
+	cited := &cite.Citation{Namespace: snapshot.Namespace, Snapshot: snapshot.Ref}
 	if err := writeWhole(ctx, file, func(w io.Writer) error { return cited.WriteManifest(w, citedFiles(ctx, c, cited)) }); err != nil {
 		return "", localError(err)
 	}
@@ -68,7 +73,9 @@ func (a *app) addOfflineCheck(command *cobra.Command) {
 	// for a file of the snapshot. Turn it on for a snapshot that has links (journal 67).
 	flags.BoolVar(&check.links, "links", false, "take a symbolic link for a file that holds its target, since the snapshot has some")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		if manifest == "" && (digest != "" || check.links) {
+		if flags.Changed("digest") && strings.TrimPrefix(digest, "sha256:") == "" {
+			return errors.New("--digest is empty: give the one that was cited")
+		} else if manifest == "" && (digest != "" || check.links) {
 			return errors.New("--digest and --links go with --manifest")
 		} else if manifest == "" {
 			return online(command, args)

@@ -98,7 +98,7 @@ func (s *selection) getFolder(ctx context.Context, c *client.Client, from client
 	var skipped atomic.Int64
 	var mu sync.Mutex
 	renamed := map[string]string{}
-	t, err := walkLaidOut(ctx, c, from, s, bar, func(ctx context.Context, file client.Address, local string) error {
+	t, err := walkLaidOut(ctx, c, from, s, bar, func(ctx context.Context, file seenFile, local string) error {
 		if err := openRoot(); err != nil {
 			return err
 		}
@@ -111,7 +111,7 @@ func (s *selection) getFolder(ctx context.Context, c *client.Client, from client
 		if err == nil && d.Kind == "" {
 			skipped.Add(1)
 		}
-		return lost.absorb(file, err)
+		return lost.absorb(file.Address, err)
 	})
 	if err == nil {
 		err = openRoot()
@@ -158,7 +158,7 @@ func getFile(ctx context.Context, c *client.Client, from client.Address, local s
 		return t, err
 	}
 	defer root.Close()
-	d, err := fetcher{client: c, root: root, bar: bar}.download(ctx, from, name)
+	d, err := fetcher{client: c, root: root, bar: bar}.download(ctx, seenFile{Address: from}, name)
 	if d.Kind == "" {
 		t.Skipped = 1
 	}

@@ -59,8 +59,8 @@ func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir strin
 // pull reads the whole listing before it touches anything, so that a mistyped address deletes nothing.
 func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir string) error {
 	var mu sync.Mutex
-	wanted := map[string]client.Address{}
-	t, err := walkLaidOut(ctx, f.client, from, &s.selection, f.bar, func(_ context.Context, file client.Address, local string) error {
+	wanted := map[string]seenFile{}
+	t, err := walkLaidOut(ctx, f.client, from, &s.selection, f.bar, func(_ context.Context, file seenFile, local string) error {
 		mu.Lock()
 		defer mu.Unlock()
 		wanted[local] = file
@@ -90,7 +90,7 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 	return s.fetchAll(ctx, f, wanted, t)
 }
 
-func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted map[string]client.Address, t tally) error {
+func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted map[string]seenFile, t tally) error {
 	var lost casualties
 	err := s.fetchSome(ctx, f, wanted, false, &lost)
 	if err == nil {
@@ -99,7 +99,7 @@ func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted map[string]clie
 	return lost.err(t, err)
 }
 
-func (s *syncer) fetchSome(ctx context.Context, f fetcher, wanted map[string]client.Address, last bool, lost *casualties) error {
+func (s *syncer) fetchSome(ctx context.Context, f fetcher, wanted map[string]seenFile, last bool, lost *casualties) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFiles)
 	for _, local := range slices.Sorted(maps.Keys(wanted)) {
@@ -114,7 +114,7 @@ func (s *syncer) fetchSome(ctx context.Context, f fetcher, wanted map[string]cli
 			if err == nil {
 				s.count(d)
 			}
-			return lost.absorb(wanted[local], err)
+			return lost.absorb(wanted[local].Address, err)
 		})
 	}
 	return group.Wait()
@@ -122,7 +122,7 @@ func (s *syncer) fetchSome(ctx context.Context, f fetcher, wanted map[string]cli
 
 // deleteUnwanted follows no link, and leaves what is not selected. A folder goes with its last file.
 // One that is to become a file also loses what an earlier try may have left: partial files and empty folders.
-func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, wanted map[string]client.Address) error {
+func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, wanted map[string]seenFile) error {
 	var inTheWay []string
 	defer func() {
 		for _, name := range slices.Backward(inTheWay) {

@@ -90,7 +90,7 @@ func (a *app) verifyFolder(ctx context.Context, c *client.Client, folder, named 
 		lost.add(file, err)
 		return nil
 	}
-	t, err := walk(ctx, c, folder, bar, visit)
+	t, err := walk(ctx, c, folder, bar, func(ctx context.Context, file seenFile) error { return visit(ctx, file.Address) })
 	if err != nil || isFolder(named.Path) {
 		return t, lost.err(t, err)
 	}

@@ -49,25 +49,46 @@ func transactionOf(ctx context.Context, c *client.Client, address client.Address
 	return ""
 }
 
+// seenFile is a file that is to be read.
+type seenFile struct {
+	client.Address
+	// listed is set if it is one of a folder. A branch or a transaction cannot be pinned, so what is read must be what one listing showed.
+	listed *client.File
+}
+
+func (f seenFile) stat(ctx context.Context, c *client.Client) (client.Stat, error) {
+	stat, err := c.Stat(ctx, f.Address)
+	if f.listed != nil && err == nil && !stat.IsSameWrite(*f.listed) {
+		err = replacedMeanwhile(f.Address)
+	}
+	return stat, err
+}
+
+func replacedMeanwhile(file client.Address) error {
+	return errs.New(errs.Conflict, "%s has been replaced while it was being read", file)
+}
+
 // walk visits every file of a folder at one version, several at once, until a visit fails. It takes no
 // path on trust: each is well formed and lies within the folder. Only a whole namespace may be empty.
 func walk(ctx context.Context, c *client.Client, folder client.Address, bar *progress,
-	visit func(ctx context.Context, file client.Address) error,
+	visit func(ctx context.Context, file seenFile) error,
 ) (tally, error) {
-	return walkLaidOut(ctx, c, folder, &selection{}, bar, func(ctx context.Context, file client.Address, _ string) error { return visit(ctx, file) })
+	return walkLaidOut(ctx, c, folder, &selection{}, bar, func(ctx context.Context, file seenFile, _ string) error { return visit(ctx, file) })
 }
 
 // walkLaidOut also tells each visit the path, within the folder, that the file can have on this machine. It leaves out what is not chosen.
 func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, bar *progress,
-	visit func(ctx context.Context, file client.Address, local string) error,
+	visit func(ctx context.Context, file seenFile, local string) error,
 ) (tally, error) {
 	t := tally{Transaction: transactionOf(ctx, c, folder)}
 	var last []func(context.Context) error
 	outer := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(1 + parallelFiles)
+	unplaced := map[string]*client.File{}
 	files := layout{place: func(path, local string) {
-		file := folder.Pin(t.Version).WithPath(path)
+		file := seenFile{folder.Pin(t.Version).WithPath(path), unplaced[path]}
+		delete(unplaced, path)
 		run := func(ctx context.Context) error { return visit(ctx, file, strings.TrimPrefix(local, folder.Path)) }
 		if comesLast(local) {
 			last = append(last, run)
@@ -93,6 +114,7 @@ func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, c
 				if ctx.Err() != nil {
 					return interrupted(ctx)
 				}
+				unplaced[file.Path] = &file
 				files.add(file.Path)
 			}
 		}

@@ -4240,7 +4240,10 @@ type File struct {
 	Blocks []*Block `protobuf:"bytes,7,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// Equal only for equal contents, and always for those unless one came as an S3 multipart upload. Not in listings. As a GET's If-Match it is in quotes,
 	// and a mismatch is a conflict: that is how a read inside a transaction is resumed.
-	Etag          string `protobuf:"bytes,8,opt,name=etag,proto3" json:"etag,omitempty"`
+	Etag string `protobuf:"bytes,8,opt,name=etag,proto3" json:"etag,omitempty"`
+	// For what a transaction has written itself: a number that is greater after each write. With `version` it tells
+	// a reader of several files whether each is still the one that was listed.
+	Written       uint64 `protobuf:"varint,600,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4329,6 +4332,13 @@ func (x *File) GetEtag() string {
 		return x.Etag
 	}
 	return ""
+}
+
+func (x *File) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
 }
 
 type Block struct {
@@ -6476,7 +6486,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\fStatResponse\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12'\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x04R\x02at\"\xc9\x02\n" +
+	"\x02at\x18\x03 \x01(\x04R\x02at\"\xe4\x02\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x18\n" +
@@ -6485,7 +6495,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\bmetadata\x18\x05 \x03(\v2\x1c.varve.v1.File.MetadataEntryR\bmetadata\x12(\n" +
 	"\x10modified_unix_ms\x18\x06 \x01(\x03R\x0emodifiedUnixMs\x12'\n" +
 	"\x06blocks\x18\a \x03(\v2\x0f.varve.v1.BlockR\x06blocks\x12\x12\n" +
-	"\x04etag\x18\b \x01(\tR\x04etag\x1a;\n" +
+	"\x04etag\x18\b \x01(\tR\x04etag\x12\x19\n" +
+	"\awritten\x18\xd8\x04 \x01(\x04R\awritten\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +

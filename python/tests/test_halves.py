@@ -1,7 +1,11 @@
 """Calls that did a half of what they were asked, or more than it."""
 
+import contextlib
 import io
+import itertools
 import os
+import tempfile
+from pathlib import Path
 
 import fsspec
 import pytest
@@ -9,7 +13,7 @@ from conftest import eventually, new_namespace
 from test_branches import contents
 
 import varve
-from varve import Put
+from varve import Delete, Put
 
 
 @pytest.fixture
@@ -123,3 +127,58 @@ def test_a_file_is_found_beside_a_folder_of_its_name(client, ns, fs):
     assert fs.find(f"{ns}/d", maxdepth=1) == [f"{ns}/d/a", f"{ns}/d/c"]
     fs.cp(f"{ns}/d/*", f"{ns}/e/")
     assert fs.find(f"{ns}/e") == [f"{ns}/e/a", f"{ns}/e/c"]
+
+
+READS = {
+    "download": lambda fs, at, to: fs.client.download(f"{at}/d", to, workers=1),
+    "get": lambda fs, at, to: fs.get(f"{at}/d", str(to), recursive=True),
+    "get of a list": lambda fs, at, to: fs.get([f"{at}/d/a", f"{at}/d/z"], [str(to / "a"), str(to / "z")]),
+    "cat": lambda fs, at, to: fs.cat(f"{at}/d/*"),
+    "cat of a list": lambda fs, at, to: fs.cat([f"{at}/d/a", f"{at}/d/z"]),
+    "cat_ranges": lambda fs, at, to: fs.cat_ranges([f"{at}/d/a"] * 2, [0, 4], [4, 8], on_error="raise"),
+    "cp": lambda fs, at, to: fs.cp(f"{at}/d", f"{at.partition('@')[0]}/out", recursive=True),
+}
+
+
+@pytest.mark.parametrize("read", READS)
+@pytest.mark.parametrize("kind", ["branch", "transaction"])
+def test_no_read_gives_half_of_a_write_to_a_branch(client, ns, fs, tmp_path, monkeypatch, read, kind):
+    work = client.create_branch(ns, "work") if kind == "branch" else client.transaction(ns)
+    at, exchange = f"{ns}@{work.ref}", fs.client._session.transport.exchange
+    monkeypatch.setattr(fs, "_workers", 1)
+
+    def attempt(before_request, paths):
+        """Returns the bytes that were read, and whether the write came."""
+        work.publish([Put("d/a", b"o" * 8), Put("d/z", b"o" * 8)])
+        client.publish(ns, [Delete("out/", recursive=True, missing_ok=True), Put("empty", b"")])
+        to, requests = Path(tempfile.mkdtemp(dir=tmp_path)), itertools.count()
+
+        def meddled(*arguments, **options):
+            if next(requests) == before_request:
+                work.publish([Put(path, b"n" * 8) for path in paths])
+            return exchange(*arguments, **options)
+
+        monkeypatch.setattr(fs.client._session.transport, "exchange", meddled)
+        got = READS[read](fs, at, to) or [path.read_bytes() for path in to.rglob("*") if path.is_file()] or contents(client, ns)
+        return b"".join(got.values() if isinstance(got, dict) else got), next(requests) > before_request
+
+    for before_request in itertools.count():
+        got, came = attempt(before_request, ["elsewhere"])
+        assert got in (b"o" * 8, b"o" * 16)
+        if not came:
+            break
+        with contextlib.suppress(varve.Conflict):
+            assert len(set(attempt(before_request, ["d/a", "d/z"])[0])) == 1
+
+
+def test_a_forked_child_does_not_end_its_parents_pin(client):
+    ns = new_namespace(client, keep_versions=1)
+    with contextlib.ExitStack() as block:
+        block.enter_context(client.pinned(ns))
+        if (child := os.fork()) == 0:
+            try:
+                block.close()
+            finally:
+                os._exit(0)
+        os.waitpid(child, 0)
+        assert client.namespace(ns).transactions == 1

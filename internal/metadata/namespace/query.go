@@ -173,7 +173,7 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 	if file == nil {
 		return nil, errNoSuchPath(q.Path)
 	}
-	found := &pb.Located{File: publicFile(q.Path, file), At: t.at, Offset: min(q.Offset, file.Size)}
+	found := &pb.Located{File: t.stamped(q.Path, file), At: t.at, Offset: min(q.Offset, file.Size)}
 	found.Expires = t.header.Settings.GetKeepVersions() > 0 || t.header.Settings.GetKeepForMs() > 0
 	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), etag(file)
 	if q.Etag != "" && q.Etag != found.File.Etag {
@@ -219,6 +219,16 @@ func publicFile(path string, file *pb.File) *varvepb.File {
 	return &varvepb.File{Path: path, Size: file.Size, Version: publicVersion(file), ContentType: file.ContentType, ModifiedUnixMs: file.UnixMs}
 }
 
+// stamped also says which write made a transaction's own file, since that has no version.
+func (t tree) stamped(path string, file *pb.File) *varvepb.File {
+	public := publicFile(path, file)
+	if file.Birth == unborn {
+		intent, _ := t.intent(path)
+		public.Written = intent.GetWritten()
+	}
+	return public
+}
+
 func pageFiles(limit uint32) int { return min(cmp.Or(int(limit), defaultPageFiles), maxPageFiles) }
 
 // list passes over a folder in one step, whatever lies in it.
@@ -245,7 +255,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 			w.skipTo(string(tables.After([]byte(folder))))
 			continue
 		}
-		listed := publicFile(path, file)
+		listed := t.stamped(path, file)
 		for i := 0; q.GetBlocks() && i < len(file.Blocks); i++ {
 			listed.Blocks = append(listed.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(file.Blocks[i].Sha256), Size: uint64(file.Blocks[i].Size)})
 		}

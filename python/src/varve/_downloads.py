@@ -5,7 +5,7 @@ import os
 import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -16,6 +16,7 @@ from ._trees import apply_attributes, entered, is_link, is_partial, partial_name
 from .address import Address
 from .errors import Conflict, Damaged, Invalid
 from .reader import Download, Found, look_up
+from .records import Stamp
 from .transfers import SHARE_BYTES, Progress, Transfer
 
 #: A larger file is fetched by its blocks, and what there is of it is kept if that fails.
@@ -37,11 +38,13 @@ class Wanted:
     top: Path | None = None
     #: Takes the whole file, by its passing name, and renames it itself.
     place: Callable[[str], None] | None = None
+    #: Set in a branch or a transaction, where another file may have taken its place since it was seen.
+    stamp: Stamp | None = None
 
 
-def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int, changing: bool = False) -> None:
+def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
     transfer = Transfer(session, sum(file.size for file in files), progress, workers)
-    saver = _Saver(session, transfer.count, changing)
+    saver = _Saver(session, transfer.count)
     # One that is named like a partial file comes last, since the download of another would take it for its own.
     for last in (False, True):
         _save_all(transfer, saver, [file for file in files if is_partial(file.local) == last])
@@ -63,17 +66,12 @@ def _save_all(transfer: Transfer, saver: "_Saver", files: Sequence[Wanted]) -> N
 class _Saver:
     session: Session
     count: Callable[[int], None]
-    #: Whether the files lie in a branch or a transaction, where others may have taken their places since they were listed.
-    changing: bool
 
-    def _look_up(self, file: Wanted) -> tuple[Wanted, Found]:
-        """Gives the file the metadata that goes with the contents that are found."""
+    def _look_up(self, file: Wanted) -> Found:
         now, found = look_up(self.session, file.address)
-        if file.metadata is None:
-            return file, found
-        if is_link(now.metadata) != is_link(file.metadata):
+        if file.stamp not in (None, now._stamp):
             raise Conflict(f"{file.address} has been replaced while it was being read")
-        return replace(file, metadata=now.metadata), found
+        return found
 
     def save(self, file: Wanted) -> None:
         with self.draft(file) as tasks:
@@ -83,7 +81,7 @@ class _Saver:
     def link(self, file: Wanted) -> None:
         if file.size > _MOST_LINK_BYTES:
             raise Invalid(f"{file.address} is marked as a link, but is too long for one")
-        source = self._look_up(file)[1] if self.changing else file.address
+        source = self._look_up(file) if file.stamp else file.address
         target, temporary = b"".join(Download(self.session, source).chunks()), partial_name(file.local, os.urandom(8))
         with entered(file.local.parent, file.top) as folder:
             os.symlink(target, temporary, dir_fd=folder)
@@ -98,7 +96,7 @@ class _Saver:
     def draft(self, file: Wanted) -> Iterator[list[Callable[[], None]]]:
         """Gives the tasks that fill the file, which may run side by side, and afterwards gives it its name."""
         with entered(file.local.parent, file.top) as folder, _open_if_sized(folder, file) as there:
-            file, found = self._look_up(file) if there is not None or file.size > KEPT_BYTES or self.changing else (file, None)
+            found = self._look_up(file) if there is not None or file.size > KEPT_BYTES or file.stamp else None
             if found and there is not None and _has_blocks(there, found):
                 self.count(file.size)
                 yield []

@@ -239,10 +239,10 @@ class Client:
         if at.ref and at.version is None:
             yield str(at)
             return
-        version, hold = self._hold(at, same)
+        (version, hold), process = self._hold(at, same), os.getpid()
         with hold or nullcontext(), pinning(self._session.config, at.pin(version), same):
             yield str(same.bind(at.pin(version)))
-            if hold:
+            if hold and os.getpid() == process:  # A forked child must not end its parent's hold.
                 hold.abandon()
 
     def _hold(self, at: Address, same: Same) -> tuple[int, Transaction | None]:
@@ -266,26 +266,22 @@ class Client:
         bits and links. It passes over what is there already, and a repeat goes on where it stopped."""
         with self.pinned(address) as pinned:
             at = Address.parse(pinned)
-            download(
-                self._session,
-                self._find(at, Path(local), os.fspath(local).endswith(os.sep)),
-                progress,
-                workers,
-                self._may_change(at),
-            )
+            download(self._session, self._find(at, Path(local), os.fspath(local).endswith(os.sep)), progress, workers)
 
     def _find(self, at: Address, local: Path, slash: bool) -> list[Wanted]:
+        changing = self._may_change(at)
+
+        def want(file: File, to: Path, top: Path | None = None) -> Wanted:
+            return Wanted(at.with_path(file.path), file.size, to, file.metadata, top, stamp=file._stamp if changing else None)
+
         folder, files = self._files_at(at)
         if folder is None:
             (file,) = files
             # If a link is coming, the one there may be of an earlier download, and is not meant to be followed.
             into = local.is_dir() and (slash or not (is_link(file.metadata) and local.is_symlink()))
-            return [Wanted(at, file.size, local / Path(at.path).name if into else local, file.metadata)]
+            return [want(file, local / Path(at.path).name if into else local)]
         found = {file.path[len(folder) :]: file for file in files}
-        return [
-            Wanted(at.with_path(found[path].path), found[path].size, to, found[path].metadata, top=local)
-            for path, to in lay_out(found, local)
-        ]
+        return [want(found[path], to, local) for path, to in lay_out(found, local)]
 
     def _files_at(self, at: Address) -> tuple[str | None, Iterable[File]]:
         """Returns None and the file that an address names; or else its folder, and all that is in it."""

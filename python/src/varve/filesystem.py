@@ -24,13 +24,14 @@ from ._caches import appended_to, check_whole, digest
 from ._copies import placing
 from ._downloads import Wanted, download
 from ._fsspec_parts import FileSystemTransaction, FileToRead, FileToWrite, adapt_compressors, describe, folder
+from ._looks import Looks
 from ._trees import check_folder, entered
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
 from .client import Client
 from .config import Config
 from .errors import Conflict, Denied, Invalid, NoSuchFile, NotFound, Unknown, VarveError
-from .reader import Reader
+from .reader import Download, Reader
 from .records import File
 from .transfers import Progress
 
@@ -44,6 +45,7 @@ class _Call:
     """One bulk call. fsspec decides what goes where, file by file, and this gathers it to be done at once."""
 
     exits: ExitStack
+    looks: Looks
     pinned: dict[Address, str] = field(default_factory=dict)
     changes: defaultdict[Address, list[Change]] = field(default_factory=lambda: defaultdict(list))
     #: What moves leave behind elsewhere. It is deleted last.
@@ -53,6 +55,8 @@ class _Call:
     top: Path | None = None
     #: Whether a namespace at a ref is a transaction or a branch.
     changing: dict[str, bool] = field(default_factory=dict)
+    #: Those of them whose contents it takes elsewhere.
+    taken_from: set[str] = field(default_factory=set)
     #: What was listed at a fixed version, by name.
     seen: dict[str, dict[str, Any]] = field(default_factory=dict)
 
@@ -87,7 +91,7 @@ class VarveFileSystem(AbstractFileSystem):
         at = self._locate(name)
         if at.path:
             with suppress(NoSuchFile):
-                return {**describe(at, self.client.stat(at)), "name": name}
+                return {**describe(at, looks.stat(at)[0] if (looks := self._looks(at)) else self.client.stat(at)), "name": name}
         if self._holds_files(at) or not at.path:
             return folder(name)
         raise NoSuchFile(f"there is nothing at {at}")
@@ -136,7 +140,11 @@ class VarveFileSystem(AbstractFileSystem):
         return self.client.stat(self._locate(path)).etag
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
-        return self.client.read(self._locate(path), start or 0, end)
+        at = self._locate(path)
+        if self._call is None or not self._takes_changing(self._call, at):
+            return self.client.read(at, start or 0, end)
+        file, found = self._call.looks.stat(at)
+        return b"".join(Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         if isinstance(path, str) and not recursive and not has_magic(path):
@@ -165,7 +173,9 @@ class VarveFileSystem(AbstractFileSystem):
                 with entered(Path(lpath), call.top):
                     pass
             else:
-                call.downloads.append(Wanted(self._locate(rpath), entry["size"], Path(lpath), top=call.top, place=placing(lpath)))
+                at = self._locate(rpath)
+                stamp = (call.looks.stamps.get(at) or call.looks.stat(at)[0]._stamp) if self._takes_changing(call, at) else None
+                call.downloads.append(Wanted(at, entry["size"], Path(lpath), top=call.top, place=placing(lpath), stamp=stamp))
 
     # Writing
 
@@ -218,11 +228,10 @@ class VarveFileSystem(AbstractFileSystem):
             onto_itself = self._strip_protocol(path1) == self._strip_protocol(path2)
             source, to = self._locate(path1, write=move or onto_itself), self._locate(path2, write=True)
             changes = call.changes[to.with_path("")]
-            if source.host not in call.changing:
-                call.changing[source.host] = self.client._may_change(source)
-            if move and source.ref and not call.changing[source.host]:
+            changing = self._may_change(call, source)
+            if move and source.ref and not changing:
                 raise Invalid(f"{source} never changes, so it cannot be moved; copy it")
-            if source.host == to.host or source.namespace == to.namespace and not (move or call.changing[source.host]):
+            if source.host == to.host or source.namespace == to.namespace and not (move or changing):
                 changes.append(Copy(source.path, to.path, source_ref="" if source.host == to.host else source.ref, move=move))
                 return
             if move and to.in_transaction:
@@ -231,6 +240,8 @@ class VarveFileSystem(AbstractFileSystem):
             # The copy commits first, so a failure between the two commits loses nothing.
             content: Any = call.exits.enter_context(self.client.open(self._locate(path1)))
             file = content.raw.file  # One look, since a branch is not pinned.
+            if self._takes_changing(call, source):
+                call.looks.saw(source, file._stamp)
             changes.append(Put(to.path, content, content_type=file.content_type, metadata=file.metadata))
             if move:
                 call.moved[source.with_path("")].append(Delete(source.path, **_unchanged(file)))
@@ -349,11 +360,13 @@ class VarveFileSystem(AbstractFileSystem):
             callback.absolute_update(done)
 
         with ExitStack() as exits:
-            call = self._local.call = _Call(exits)
+            call = self._local.call = _Call(exits, Looks(self.client))
             try:
                 yield call
             finally:
                 self._local.call = None
+            for host in call.taken_from:
+                call.looks.check(host)
             self._publish_all(call, progress)
             if call.downloads:
                 download(self.client._session, call.downloads, progress, self._workers)
@@ -398,11 +411,26 @@ class VarveFileSystem(AbstractFileSystem):
         return replace(at, ref=self._call.pinned[top])
 
     def _list(self, name: str, recursive: bool) -> list[dict[str, Any]]:
-        files = self.client.ls(self._locate(name).as_folder(), recursive=recursive)
+        at = self._locate(name).as_folder()
+        files = looks.ls(at, recursive) if (looks := self._looks(at)) else self.client.ls(at, recursive=recursive)
         entries = [describe(Address.parse(name), file) for file in files]
         if self._call is not None:
             self._call.seen.update(_by_name(entries))
         return entries
+
+    def _looks(self, at: Address) -> Looks | None:
+        return self._call.looks if self._call is not None and (at.named or at.in_transaction) else None
+
+    def _may_change(self, call: _Call, at: Address) -> bool:
+        if at.host not in call.changing:
+            call.changing[at.host] = self.client._may_change(at)
+        return call.changing[at.host]
+
+    def _takes_changing(self, call: _Call, at: Address) -> bool:
+        """Notes that the call reads a file, and says whether that lies in a branch or a transaction."""
+        if changing := self._may_change(call, at):
+            call.taken_from.add(at.host)
+        return changing
 
     def _holds_files(self, at: Address) -> bool:
         return next(self.client.ls(at.as_folder(), page_size=1), None) is not None

@@ -1,11 +1,13 @@
 """What the cluster answers with. Times are by a wall clock, for people, and decide nothing."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from datetime import datetime, timezone
 from typing import Any, TypeVar
 
 R = TypeVar("R", bound="_Record")
+#: It tells one write of a path from every other, in a transaction or a branch too.
+Stamp = tuple[int, int]
 
 
 @dataclass(frozen=True)
@@ -14,12 +16,12 @@ class _Record:
     def _decode(cls: type[R], message: Mapping[str, Any]) -> R:
         """Takes the fields of the same names from JSON, in which 64-bit numbers are strings."""
         values: dict[str, Any] = {}
-        for field in fields(cls):
-            if field.type == datetime | None:
-                unix_ms = int(message.get(field.name + "_unix_ms", message.get("unix_ms", 0)))
-                values[field.name] = datetime.fromtimestamp(unix_ms / 1000, timezone.utc) if unix_ms else None
+        for part in fields(cls):
+            if part.type == datetime | None:
+                unix_ms = int(message.get(part.name + "_unix_ms", message.get("unix_ms", 0)))
+                values[part.name] = datetime.fromtimestamp(unix_ms / 1000, timezone.utc) if unix_ms else None
             else:
-                values[field.name] = int(message[field.name]) if field.type is int else message[field.name]
+                values[part.name] = int(message[part.name]) if part.type is int else message[part.name]
         return cls(**values)
 
 
@@ -46,6 +48,11 @@ class File(_Record):
     #: Listings leave out the etag, and the metadata unless it is asked for. Equal etags mean equal contents.
     metadata: Mapping[str, str]
     etag: str
+    _stamp: Stamp = field(default=(0, 0), repr=False, compare=False)
+
+    @classmethod
+    def _decode(cls, message: Mapping[str, Any]) -> "File":
+        return super()._decode({**message, "_stamp": (int(message["version"]), int(message.get("written", 0)))})
 
     @property
     def is_folder(self) -> bool:

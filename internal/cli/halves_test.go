@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/test/harness"
+)
+
+func TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll(t *testing.T) {
+	s := newShell(t)
+	s.want(0, "branch", "create", "varve://tiles", "work")
+	write := func(paths ...string) {
+		var changes []client.Change
+		for _, path := range paths {
+			changes = append(changes, client.Put(path, client.Bytes(randomContent(8))))
+		}
+		if _, err := s.client.Transaction("tiles", "work").Publish(t.Context(), changes, client.PublishOptions{}); err != nil {
+			t.Error(err)
+		}
+	}
+	write("d/a", "d/z")
+	for _, command := range [][]string{
+		{"get", "-r", "varve://tiles@work/d/", t.TempDir()},
+		{"sync", "varve://tiles@work/d/", t.TempDir()},
+		{"cp", "-r", "varve://tiles@work/d/", "varve://tiles/d/"},
+	} {
+		for _, test := range []struct {
+			written []string
+			exit    int
+		}{{[]string{"d/a", "d/z", "d/new"}, 3}, {[]string{"elsewhere"}, 0}} {
+			meanwhile := sync.OnceFunc(func() { write(test.written...) })
+			s.meddled(func(route string) {
+				if route == "Stat" {
+					meanwhile()
+				}
+			}).want(test.exit, command...)
+		}
+	}
+	// Here the file has been looked up, and is replaced before its bytes are read.
+	write("one/a")
+	var stats atomic.Int64
+	s.meddled(func(route string) {
+		if route == "Stat" && stats.Add(1) == 2 {
+			write("one/a")
+		}
+	}).want(3, "cp", "-r", "varve://tiles@work/one/", "varve://tiles/one/")
+}
+
+func TestACopyIsReplayedByItsKeyAfterItsSourceHasGone(t *testing.T) {
+	s := newShell(t)
+	s.put("a", "1")
+	s.want(0, "snapshot", "create", "varve://tiles", "staged")
+	s.want(0, "branch", "create", "varve://tiles", "work")
+	s.want(0, "ns", "create", "other")
+	s.want(0, "cp", "varve://tiles/a", "varve://other/a")
+	for source, removal := range map[string][]string{
+		"tiles@staged": {"snapshot", "rm", "tiles", "staged"},
+		"tiles@work":   {"branch", "rm", "varve://tiles@work"},
+		"other":        {"ns", "rm", "other", "--yes"},
+	} {
+		command := []string{"cp", "varve://" + source + "/a", "varve://tiles/from-" + source, "--key", source}
+		first := result[client.Outcome](s, command...)
+		s.want(0, removal...)
+		if again := result[client.Outcome](s, command...); !again.Replayed || again.Version != first.Version {
+			t.Errorf("from %s it made version %d, and then said %+v", source, first.Version, again)
+		}
+		command[2] += "-elsewhere"
+		s.want(2, command...)
+	}
+}
+
+// refusing returns a shell whose requests are unavailable if `refuses` says so of their route.
+func (s shell) refusing(refuses func(route string) bool) shell {
+	gateway, err := url.Parse(s.endpoint)
+	must(s.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(gateway)
+	proxy.Transport = harness.Keyless()
+	s.endpoint = serve(s.t, func(w http.ResponseWriter, r *http.Request) {
+		if refuses(strings.TrimPrefix(r.URL.Path, "/v1/")) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	})
+	return s
+}
+
+func TestAnExportNeedsNoListOfSnapshotsAndAFailedOneSparesTheManifest(t *testing.T) {
+	s := newShell(t)
+	s.put("a", "1")
+	s.want(0, "snapshot", "create", "varve://tiles", "paper")
+	s.want(0, "branch", "create", "varve://tiles", "work")
+	manifest, backup := filepath.Join(t.TempDir(), "manifest"), t.TempDir()
+	export := []string{"get", "-r", "varve://tiles@paper", backup, "--manifest", manifest, "--retry-for", "2s"}
+	digest := result[exported](s, export...).Digest
+	for _, ref := range []string{"work", "v1", "absent"} {
+		s.want(4, "get", "-r", "varve://tiles@"+ref, backup, "--manifest", manifest)
+	}
+	t.Run("the listing fails", func(t *testing.T) {
+		s.t = t
+		s.refusing(func(route string) bool {
+			beside, _ := os.ReadDir(filepath.Dir(manifest))
+			text, _ := os.ReadFile(manifest)
+			return route == "List" && (len(beside) > 1 || len(text) == 0)
+		}).want(5, export...)
+		wantOffline(t, 0, "--manifest", manifest, "--digest", digest, backup)
+	})
+	t.Run("there is no majority to list the snapshots", func(t *testing.T) {
+		s.t = t
+		s.refusing(func(route string) bool { return route == "ListSnapshots" }).want(0, export[:6]...)
+		wantOffline(t, 0, "--manifest", manifest, "--digest", digest, backup)
+	})
+	t.Run("an empty digest checks nothing", func(t *testing.T) {
+		wantOffline(t, 2, "--manifest", manifest, "--digest", "", backup)
+		wantOffline(t, 2, "--manifest", manifest, "--digest", "sha256:", backup)
+	})
+}

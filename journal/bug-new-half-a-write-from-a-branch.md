@@ -1,0 +1,17 @@
+# New bug. A download of a branch gives half of one write
+
+**Found by** an independent tester of the clients, in plain use.
+
+**How it showed.** One atomic write replaced two files of a branch during a `get -r`, which ended with the old of one, the new of the other, and "verified". So did `sync`, `cp -r`, and Python's `download`, `get`, `cat` and `cp`. `cat_ranges` mixed two contents of one file. A transaction was the same.
+
+**Cause.** These cannot be pinned. Their listing was of [one state](bug-new-pages-of-a-transaction.md), but each file was then looked up afresh, and a file of their own has no version to compare.
+
+**Fix.** A listing and a `Stat` now say which entry wrote such a file (`written`). A command reads each file only as its listing showed it, or ends in `conflict`.
+A call of fsspec may make many looks, as at a list of paths. Before it answers or writes, it repeats all but the last. If they still hold, they all held during the last.
+
+**What it cannot see.** A look that found a path absent still holds if a file came and went. So two paths of a list can both be reported absent although one file was moved to and fro between them.
+
+**Tests.** `TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll`, and `test_no_read_gives_half_of_a_write_to_a_branch`, which puts the write before each request in turn.
+
+**Cost.** The wire has a new field in `File`, and no format changes. A read of files that others keep rewriting on a branch fails, and must be repeated; writes elsewhere on it do not matter. A `get -r` that fails so has saved some files, each as it was listed.
+On a branch or in a transaction `fs.cat` of a list takes three requests a file, where it took one. Speed was not measured.
