@@ -11,7 +11,7 @@ A call of fsspec may make many looks, as at a list of paths. Before it answers o
 
 **What it cannot see.** A look that found a path absent still holds if a file came and went. So two paths of a list can both be reported absent although one file was moved to and fro between them.
 
-**Tests.** `TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll`, and `test_no_read_gives_half_of_a_write_to_a_branch`, which puts the write before each request in turn.
+**Tests.** `TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll`, and `test_no_read_gives_half_of_a_write_to_a_branch`, which puts the write before each request in turn. Two tests in `test_branches.py` had expected the newer file whole. They now expect a conflict, nothing saved, and that file from a repeat.
 
 **Cost.** The wire has a new field in `File`, and no format changes. A read of files that others keep rewriting on a branch fails, and must be repeated; writes elsewhere on it do not matter. A `get -r` that fails so has saved some files, each as it was listed.
 On a branch or in a transaction `fs.cat` of a list takes three requests a file, where it took one. Speed was not measured.

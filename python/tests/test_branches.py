@@ -88,13 +88,15 @@ def test_a_download_from_a_branch_does_not_mix_two_files(client, ns, tmp_path, m
         download(*arguments)
 
     monkeypatch.setattr(varve.client, "download", overtaken)
-    if "120777" in (before, after):
-        with pytest.raises(varve.Conflict):
-            client.download(f"{ns}@fix", tmp_path)
-        assert not list(tmp_path.iterdir())
-    else:
+    with pytest.raises(varve.Conflict):
         client.download(f"{ns}@fix", tmp_path)
-        assert ((tmp_path / "a").read_bytes(), (tmp_path / "a").stat().st_mode & 0o100) == (b"new", 0o100)
+    assert not list(tmp_path.iterdir())
+    monkeypatch.undo()
+    client.download(f"{ns}@fix", tmp_path)
+    if after == "120777":
+        assert str((tmp_path / "a").readlink()) == "new"
+    else:
+        assert ((tmp_path / "a").read_bytes(), (tmp_path / "a").stat().st_mode & 0o100) == (b"new", int(after, 8) & 0o100)
 
 
 def test_a_copy_out_of_a_branch_does_not_mix_two_files(client, ns, monkeypatch):
@@ -107,5 +109,9 @@ def test_a_copy_out_of_a_branch_does_not_mix_two_files(client, ns, monkeypatch):
         return plain(*arguments)
 
     monkeypatch.setattr(varve.Client, "open", overtaken)
+    with pytest.raises(varve.Conflict):
+        fsspec.filesystem("varve").cp_file(f"{ns}@fix/a", f"{ns}/copy")
+    assert contents(client, ns) == {}
+    monkeypatch.undo()
     fsspec.filesystem("varve").cp_file(f"{ns}@fix/a", f"{ns}/copy")
     assert (client.read(f"{ns}/copy"), client.stat(f"{ns}/copy").metadata) == (b"new", {"holds": "new"})

@@ -118,10 +118,11 @@ func (r reader) described(path string, file *plainFile) *varvepb.File {
 	return described
 }
 
-// withoutOwnTime drops the time of what a transaction has written itself, of which nothing is promised.
+// withoutOwnTime drops the time of what a transaction has written itself, of which nothing is promised, and its entry,
+// which the model does not count.
 func withoutOwnTime(file *varvepb.File) *varvepb.File {
 	if file.Version == 0 {
-		file.ModifiedUnixMs = 0
+		file.ModifiedUnixMs, file.Written = 0, 0
 	}
 	return file
 }
