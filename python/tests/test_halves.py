@@ -182,3 +182,14 @@ def test_a_forked_child_does_not_end_its_parents_pin(client):
                 os._exit(0)
         os.waitpid(child, 0)
         assert client.namespace(ns).transactions == 1
+
+
+@pytest.mark.parametrize("cached", [False, True])
+def test_an_append_keeps_what_was_there(client, ns, fs, tmp_path, cached):
+    client.put(f"{ns}/log", b"old", content_type="text/csv", metadata={"unit": "K", "mtime": "1"})
+    writer = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)) if cached else fs
+    with writer.open(f"{ns}/log", "ab") as log:
+        log.seek(0)
+        log.write(b"+")
+    file = client.stat(f"{ns}/log")
+    assert (client.read(f"{ns}/log"), file.content_type, file.metadata) == (b"old+", "text/csv", {"unit": "K"})

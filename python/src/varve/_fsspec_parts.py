@@ -100,6 +100,8 @@ class FileToWrite(io.BufferedIOBase):
         if self.closed:
             raise Invalid("the file is closed")
         try:
+            if self.mode == "ab":
+                self._spool.seek(0, os.SEEK_END)
             count = self._spool.write(data)
             self._spool.flush()  # Or a forked child would write its copy of the buffer too.
         except OSError:

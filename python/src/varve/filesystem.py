@@ -201,6 +201,7 @@ class VarveFileSystem(AbstractFileSystem):
         if append is not None:
             at = self._locate(rpath, write=True)
             condition, old = ({"if_version": ABSENT}, None) if append.new else self._find_old(at)
+            options = _kept_from(old) | options
             with old or io.BytesIO() as content:
                 if digest(content) != append.base:
                     append.forget_copy()  # So the next attempt begins with what is there.
@@ -307,6 +308,7 @@ class VarveFileSystem(AbstractFileSystem):
         condition, old = ({}, None) if mode == "wb" else self._find_old(at)
         if old is not None and mode == "xb":
             raise _Exists(f"{at} exists")
+        options = _kept_from(old) | options
 
         def publish(content: Any) -> None:
             self._publish(at.with_path(""), [_put(at, content, options, **condition)])
@@ -458,6 +460,14 @@ def _raise_if_denied(error: OSError) -> None:
 
 def _put(at: Address, content: Any, options: dict[str, Any], **condition: Any) -> Put:
     return Put(at.path, content, content_type=options.get("content_type", ""), metadata=options.get("metadata"), **condition)
+
+
+def _kept_from(old: Any) -> dict[str, Any]:
+    """What an append keeps of the open file that it adds to, if there is one."""
+    if old is None:
+        return {}
+    file: File = old.raw.file
+    return {"content_type": file.content_type, "metadata": {key: value for key, value in file.metadata.items() if key != "mtime"}}
 
 
 def _unchanged(file: File) -> dict[str, Any]:
