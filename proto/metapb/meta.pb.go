@@ -348,8 +348,10 @@ type Motion struct {
 	// Unless it is 0, a page ends as if its time were up once it has done so much work.
 	DueWork uint64 `protobuf:"varint,6,opt,name=due_work,json=dueWork,proto3" json:"due_work,omitempty"`
 	// Of the leader's rows, as `origin` and `disputed` are in an Answer.
-	Origin        uint64 `protobuf:"fixed64,456,opt,name=origin,proto3" json:"origin,omitempty"`
-	Disputed      bool   `protobuf:"varint,457,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Origin   uint64 `protobuf:"fixed64,456,opt,name=origin,proto3" json:"origin,omitempty"`
+	Disputed bool   `protobuf:"varint,457,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// If set, what is meant is the root's map just after the entry: its changes since this epoch.
+	MapSince      *uint64 `protobuf:"varint,500,opt,name=map_since,json=mapSince,proto3,oneof" json:"map_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,10 +442,17 @@ func (x *Motion) GetDisputed() bool {
 	return false
 }
 
+func (x *Motion) GetMapSince() uint64 {
+	if x != nil && x.MapSince != nil {
+		return *x.MapSince
+	}
+	return 0
+}
+
 // Opinion answers a Motion.
 type Opinion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the result or the answer.
+	// Of the result, the answer or the changes.
 	Sum uint64 `protobuf:"fixed64,1,opt,name=sum,proto3" json:"sum,omitempty"`
 	// The replica had gone beyond the entry, and has read the rows as they were later.
 	Later bool `protobuf:"varint,2,opt,name=later,proto3" json:"later,omitempty"`
@@ -538,7 +547,7 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"Withdrawal\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\xd2\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\x83\x02\n" +
 	"\x06Motion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x14\n" +
@@ -547,7 +556,10 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\tlogged_ms\x18\x05 \x01(\x04R\bloggedMs\x12\x19\n" +
 	"\bdue_work\x18\x06 \x01(\x04R\adueWork\x12\x17\n" +
 	"\x06origin\x18\xc8\x03 \x01(\x06R\x06origin\x12\x1b\n" +
-	"\bdisputed\x18\xc9\x03 \x01(\bR\bdisputed\"L\n" +
+	"\bdisputed\x18\xc9\x03 \x01(\bR\bdisputed\x12!\n" +
+	"\tmap_since\x18\xf4\x03 \x01(\x04H\x00R\bmapSince\x88\x01\x01B\f\n" +
+	"\n" +
+	"_map_since\"L\n" +
 	"\aOpinion\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05later\x18\x02 \x01(\bR\x05later\x12\x19\n" +
@@ -587,6 +599,7 @@ func file_metapb_meta_proto_init() {
 	if File_metapb_meta_proto != nil {
 		return
 	}
+	file_metapb_meta_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -128,6 +128,10 @@ func (m *Motion) CloneVT() *Motion {
 		copy(tmpBytes, rhs)
 		r.Query = tmpBytes
 	}
+	if rhs := m.MapSince; rhs != nil {
+		tmpVal := *rhs
+		r.MapSince = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -486,6 +490,13 @@ func (m *Motion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapSince != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MapSince))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Disputed {
 		i--
 		if m.Disputed {
@@ -727,6 +738,9 @@ func (m *Motion) SizeVT() (n int) {
 	}
 	if m.Disputed {
 		n += 3
+	}
+	if m.MapSince != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MapSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1484,6 +1498,26 @@ func (m *Motion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Disputed = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapSince", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MapSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,7 +38,7 @@ func newRacedRoot(t *testing.T, nth int) *racedRoot {
 	batch := r.db.Batch(cluster.RootGroup)
 	defer batch.Close()
 	cluster.Seed(batch, "c", cluster.FirstNode(&clusterpb.Node{Name: "n1", DiskId: "d", Meta: true}))
-	r.machine, err = cluster.Open(&batch.Reader, r.maps)
+	r.machine, err = cluster.Open(&batch.Reader)
 	wantCode(t, err, "")
 	wantCode(t, batch.Commit(), "")
 	wantCode(t, r.apply(&clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: &clusterpb.Key{AccessKey: "K", Name: "lab"}}}), "")
@@ -51,9 +51,8 @@ func (r *racedRoot) apply(command *clusterpb.Command) error {
 	batch := r.db.Batch(cluster.RootGroup)
 	defer batch.Close()
 	result := r.machine.Apply(batch, 0, encoded).(*clusterpb.Result)
-	r.machine.Finish(batch)
 	wantCode(r.t, batch.Commit(), "")
-	if r.machine.Applied(); result.Error != nil {
+	if r.maps.Merge(r.machine.Map().Since(r.maps.Map().Epoch())); result.Error != nil {
 		return result.Error
 	}
 	return nil

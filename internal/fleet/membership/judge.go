@@ -119,7 +119,7 @@ func (m *Member) poll(watchers []transport.Peer, doubt *membershippb.Doubt) tall
 	return votes
 }
 
-// freshRoot succeeds only on the root's leader, and leaves the cache with all that the root had committed.
+// freshRoot succeeds only on the root's leader, whose cache follows what the root has committed within a round.
 func (m *Member) freshRoot() error {
 	done := make(chan error, 1)
 	m.Host.Fresh(cluster.RootGroup, func(err error) { done <- err })
@@ -135,10 +135,10 @@ func (m *Member) proposeRoot(command *clusterpb.Command) error {
 	}
 	done := make(chan error, 1)
 	m.Host.Propose(cluster.RootGroup, encoded, func(result any, err error) {
-		if applied, ok := result.(*clusterpb.Result); err == nil && !ok {
+		if applied, ok := result.(interface{ GetError() *errs.Error }); err == nil && !ok {
 			err = errs.New(errs.Unknown, "the root gave no result")
-		} else if applied.GetError() != nil {
-			err = applied.Error
+		} else if ok && applied.GetError() != nil {
+			err = applied.GetError()
 		}
 		done <- err
 	})

@@ -29,7 +29,6 @@ func diskKey(id string) []byte      { return append([]byte{diskTable}, id...) }
 // Machine is the root group's state machine. It keeps the whole map in memory as well as in its rows.
 type Machine struct {
 	state *Map
-	cache *Cache
 }
 
 // FirstNode returns the record that a node gets by founding a cluster.
@@ -49,19 +48,19 @@ func Seed(batch *tables.Batch, clusterID string, first *clusterpb.Node) {
 	})
 }
 
-// Open reads the root's rows, and from then on tells the cache of all that is applied.
-func Open(rows *tables.Reader, cache *Cache) (*Machine, error) {
+// Open reads the root's rows.
+func Open(rows *tables.Reader) (*Machine, error) {
 	whole := ReadGroups(rows)
 	whole.Keys = readTable[clusterpb.Key](rows, keyTable)
 	whole.Homes = readTable[clusterpb.Home](rows, homeTable)
 	if err := rows.Err(); err != nil {
 		return nil, fmt.Errorf("open the root group: %w", err)
 	}
-	if !cache.Merge(whole) {
-		return nil, fmt.Errorf("the root group here is of cluster %s, but the node is of %s", whole.ClusterId, cache.Map().ClusterID())
-	}
-	return &Machine{state: NewMap(whole), cache: cache}, nil
+	return &Machine{state: NewMap(whole)}, nil
 }
+
+// Map is as of the last command. It is this replica's word alone.
+func (m *Machine) Map() *Map { return m.state }
 
 // ReadGroups returns what the root's rows have of the nodes and of every group.
 func ReadGroups(rows *tables.Reader) *clusterpb.Delta {
@@ -136,16 +135,6 @@ func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*cluster
 		return nil, nil
 	}
 	return nil, errs.New(errs.Invalid, "the root does not know the command")
-}
-
-// Finish has nothing to write, since Apply writes as it goes.
-func (m *Machine) Finish(*tables.Batch) {}
-
-// Applied passes the changes on to the cache, which may have heard of them from a peer already.
-func (m *Machine) Applied() {
-	if known := m.cache.Map().epoch; known < m.state.epoch {
-		m.cache.Merge(m.state.Since(known))
-	}
 }
 
 // change moves to the next epoch, with the delta's records and, if it has one, its list of root replicas.

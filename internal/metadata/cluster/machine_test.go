@@ -51,17 +51,17 @@ func (r *root) reopen() {
 	defer rows.Close()
 	r.cache = cluster.NewCache()
 	var err error
-	r.machine, err = cluster.Open(rows, r.cache)
+	r.machine, err = cluster.Open(rows)
 	must(r.t, err)
+	r.cache.Merge(r.machine.Map().Since(0))
 }
 
 func (r *root) applyBytes(encoded []byte) *clusterpb.Result {
 	batch := r.db.Batch(cluster.RootGroup)
 	defer batch.Close()
 	result := r.machine.Apply(batch, 0, encoded).(*clusterpb.Result)
-	r.machine.Finish(batch)
 	must(r.t, batch.Commit())
-	r.machine.Applied()
+	r.cache.Merge(r.machine.Map().Since(r.cache.Map().Epoch()))
 	return result
 }
 

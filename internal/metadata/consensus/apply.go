@@ -6,11 +6,19 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // appliedKey names the row that commits with every batch.
 const appliedKey = "\x00applied"
+
+// AppliedIn returns the last entry of the last batch in a replica's rows, and whether it was then its group's only voter.
+func AppliedIn(rows *tables.Reader) (index uint64, onlyVoter bool) {
+	applied := &consensuspb.Applied{}
+	rows.Get([]byte(appliedKey), applied)
+	return applied.Index, len(applied.Voters) == 1 && applied.Voters[0] == applied.Replica
+}
 
 // maxWrittenBytes ends a batch. The entries' own size bounds nothing, since a copy of a hundred bytes can write megabytes.
 const maxWrittenBytes = 8 << 20

@@ -98,14 +98,14 @@ func (s *Server) queryFresh(c call) {
 		case err != nil:
 			c.refuse(err)
 		case c.Group == cluster.RootGroup:
-			c.enqueue(func() { s.answerRoot(c) })
+			s.onceMapIsSeconded(c, func() { s.answerRoot(c) })
 		default:
 			c.enqueue(func() { s.answerNamespace(c) })
 		}
 	})
 }
 
-// answerRoot reads the cache, which the root's machine has brought up to all that it has applied.
+// answerRoot reads the cache, which by now has all that this replica had applied.
 func (s *Server) answerRoot(c call) {
 	query := &metapb.MapQuery{}
 	if err := query.UnmarshalVT(c.Body); err != nil {

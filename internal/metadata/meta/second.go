@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -20,7 +21,8 @@ import (
 
 // A replica's rows can go wrong under a good checksum, by a fault of memory or of the code. No checksum of a row shows one that is
 // missing, or that was wrong when it was made. So a leader gives a command's result, or the answer to a client's read, only once
-// another voter has come to the same from its own rows, at the same entry. This file has the results, and second_query.go the reads.
+// another voter has come to the same from its own rows, at the same entry. This file has the results, second_query.go the reads,
+// and second_map.go the root's map.
 
 const (
 	// secondWait outlasts a slow sync and a slow piece, and ends before the caller's search does.
@@ -37,6 +39,8 @@ type appliedEntry struct {
 	resultSum
 }
 
+func (e appliedEntry) split() (any, resultSum) { return e.result, e.resultSum }
+
 type resultSum struct {
 	index, sum uint64
 	at         time.Time
@@ -48,8 +52,8 @@ type recentResults struct {
 	sums []resultSum
 }
 
-func (rs *recentResults) add(index uint64, result *pb.Result) resultSum {
-	made := resultSum{index, sumOfResult(result), time.Now()}
+func (rs *recentResults) add(index, sum uint64) resultSum {
+	made := resultSum{index, sum, time.Now()}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for len(rs.sums) > 0 && made.at.Sub(rs.sums[0].at) > slowPatience {
@@ -131,23 +135,23 @@ func (s *Server) mayAnswerAlone(group uint64) bool {
 
 // secondResult returns what to call in place of done. A result that nobody seconds is in doubt, since its entry is applied.
 func (s *Server) secondResult(group uint64, done func(any, error)) func(any, error) {
-	return func(result any, err error) {
+	return func(entry any, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		mine := result.(appliedEntry)
+		result, mine := entry.(interface{ split() (any, resultSum) }).split()
 		status, _ := s.host.Status(group)
 		others := int32(len(otherVoters(status)))
 		if others == 0 {
-			done(mine.result, nil)
+			done(result, nil)
 			return
 		}
 		var ended, differed atomic.Bool
 		var failed atomic.Int32
 		give := func() {
 			if !ended.Swap(true) {
-				done(mine.result, nil)
+				done(result, nil)
 			}
 		}
 		giveIfAlone := func() {
@@ -208,6 +212,8 @@ func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Rep
 		opine := s.opineOnResult
 		if len(motion.Query) > 0 {
 			opine = s.opineOnQuery
+		} else if motion.MapSince != nil {
+			opine = s.opineOnMap
 		}
 		if opinion, err := opine(ctx, motion, mark); err != nil {
 			reply(nil, errs.From(err, errs.Unavailable))
@@ -221,10 +227,14 @@ func (s *Server) opineOnResult(ctx context.Context, motion *metapb.Motion, mark 
 	if err := mark.Wait(ctx); err != nil {
 		return nil, err
 	}
-	if r := s.replica(motion.Group); r != nil {
-		if sum, found := r.results.find(motion.Index); found {
-			return &metapb.Opinion{Sum: sum}, nil
-		}
+	results := &recentResults{}
+	if motion.Group == cluster.RootGroup {
+		results = &s.root.results
+	} else if r := s.replica(motion.Group); r != nil {
+		results = &r.results
+	}
+	if sum, found := results.find(motion.Index); found {
+		return &metapb.Opinion{Sum: sum}, nil
 	}
 	return nil, errs.New(errs.Unavailable, "this replica no longer has the result of entry %d", motion.Index)
 }

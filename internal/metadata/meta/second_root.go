@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
-// Any replica of the root feeds the map, and any node passes it on, so a map is one replica's word however many nodes have it.
+// Any node passes the map on, and a replica of the root that is alone feeds it, so a map may be one node's word however many have it.
 // Nothing is erased on that. Whoever is about to erase asks the root's replicas what their own rows say.
 
 // DeletionIsSeconded is RootSeconds for a namespace's tombstone, be it archived or not.

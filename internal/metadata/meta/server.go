@@ -80,6 +80,7 @@ type Server struct {
 	ahead    decodedAhead
 	batches  *admission.Limiter
 	room     room
+	root     rootMaps
 	// withdrawals are the removals that this node has been told of, beside its logs.
 	withdrawals *Withdrawals
 	// opened is set once host is. Replicas apply their logs before that.
@@ -101,6 +102,7 @@ func Open(c Config) (*Server, error) {
 
 		withdrawals: cmp.Or(c.Withdrawals, new(Withdrawals)),
 	}
+	s.root.wake, s.root.advanced = make(chan struct{}, 1), make(chan struct{})
 	ctx, stop := context.WithCancel(context.Background())
 	s.ctx, s.stop = ctx, stop
 	s.room = room{usage: c.Usage, owed: s.OwedBytes, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
@@ -116,6 +118,7 @@ func Open(c Config) (*Server, error) {
 	s.host = host
 	s.opened.Store(true)
 	s.running.Go(func() { s.followDirectory(ctx) })
+	s.running.Go(func() { s.secondMaps(ctx) })
 	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.lead(ctx) })
 	for range queryWorkers {
@@ -144,7 +147,7 @@ func (s *Server) Close() error {
 
 func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machine, error) {
 	if group == cluster.RootGroup {
-		return cluster.Open(rows, s.maps)
+		return s.openRoot(rows)
 	}
 	r, err := s.openReplica(group, rows)
 	if err != nil {
@@ -230,7 +233,7 @@ func (s *Server) propose(c call) {
 		}
 	}
 	if c.Group == cluster.RootGroup {
-		s.host.Propose(c.Group, c.Body, done)
+		s.host.Propose(c.Group, c.Body, s.secondResult(c.Group, done))
 		return
 	}
 	r := s.replica(c.Group)
