@@ -66,6 +66,6 @@ A shard of a living namespace already needed the word of two replicas before it 
 - **A replica that is alone.** In an outage snapshots and versions are read on one replica's word, as P37 demands, and a group of one voter has no other. Nothing can close that.
   `TestTheLastReplicaInAnOutageServesNoWrongRows` is expected to fail, as the known bug `wrong-rows`. If two replicas of five are left, their answers are not compared either. A leader that is unaided is alone too.
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other. To refuse a copy's word would stop a group that has just mended itself and lost its third voter.
-- **The root.** Its results and its map go by one replica, though [nothing is erased on that](bug-new-wrong-root.md).
+- **The root.** Its results and its map [are now seconded too](bug-new-wrong-root.md#the-wrong-map-spread), with the same limits.
 - **Not tried:** what repair, `status`, `ok-to-stop` and `node rm` read. These go by one replica too. To second them as a client's reads are would refuse the very `node rm` that ends a dispute.
   They would have to act on what any of two replicas lists, which is possible.

@@ -18,10 +18,38 @@ Nothing on disk changes. `MapQuery.only_group` and three fields of `Reply` are n
 At first the fix reopened [bug 21](bug-21-removed-snapshot.md). A replica that was struck, or had missed its namespace's seal, used to go as soon as its node's map said so. Now it stayed for as long as the root was out,
 and served what had been removed to a gateway whose map was old. It now answers such a read as if it were gone. `TestAReplicaThatIsKeptForWantOfTheRootServesNoVersion` failed without that.
 
+## The wrong map spread
+
+Found by: the author of the fix above, who left it open.
+
+**How it showed.** Nothing was erased any more, but the wrong map was believed for all else. With a wrong tombstone the namespace was `not_found`, and its shards lay in the trash. With a wrong list of replicas a leader took good ones out of its group.
+A wrong name or key sent a request to the wrong namespace, or let the wrong caller in. A node kept a wrong record until the root next changed it.
+
+**The cause.** Each replica of the root, even a learner, put what it had applied straight into its node's cache, and all its rows at each start. Pings, greetings, joins, fresh reads and the saved file all read that cache.
+
+**The fix.** A replica keeps its own map apart, and has one way into the cache (`meta/second_map.go`).
+
+- It takes the changes that the cache lacks, and asks the other voters for a hash of theirs, since the same epoch and at the same entry. It merges them at the first that matches. Each voter keeps its last 64 maps for that.
+  The same goes for the rows that it starts with, and for a snapshot. A learner merges nothing, and hears of the map as any node does.
+- A fresh read waits until the map at the leader's last command is seconded, even if it has no change, since the leader may have missed one.
+- A command's result is seconded as a namespace's is, and is else `unknown`.
+- A hash that differs has the rows compared at once, which stops the wrong replica.
+
+**The tests.** These fail without it: `TestWhatOneOfTheRootsReplicasStartsWithReachesNoMap`, `TestAChangeThatOneOfTheRootsReplicasGetsWrongReachesNoMap`, `TestARootsLeaderThatMissedAChangeGivesNoResultAndNoFreshMap` and
+`TestAMapThatDiffersHasTheWrongReplicaStoppedAndTheRootGoesOn`. `TestTheRootKeepsUpWithManyChangesWhileAVoterIsDead`, `TestTheRootIsReadWhileOneFollowerIsFullAndTheOtherDead` and `TestAReplicaOfTheRootThatStartsAloneGivesItsMap` guard the good requests.
+
+**The cost.** A change of the map and a result each take one more round to a follower, side by side, and so does the first fresh read after a command that changed nothing. Every voter may ask all the others about a change. None of that was measured.
+An unaided leader waits 250 ms. A node whose saved map is older than its rows of the root, or lost, starts with that map, for about a second if it finds nobody.
+While the only two voters that run differ on a change, the map stands still and the root answers no fresh read, and so no `node rm`, until a third voter returns. If none ever does, that has no end. Namespaces go on from the last map.
+Nothing on disk changes. `Motion.map_since` is new.
+
 ## What is left
 
-The wrong map still spreads, and is believed for all else. With a wrong tombstone the namespace is `not_found`, and its shards lie in the trash. With a wrong list of replicas a leader takes good ones out of its group, though their rows stay.
-A wrong name or key sends a request to the wrong namespace, or lets the wrong caller in, and that request may be a deletion. A node keeps a wrong record until the root next changes it.
-`TestATombstoneThatOnlyTheRootsLeaderHasHidesNoFile` is expected to fail, as the known bug `wrong-root`.
+In these cases a wrong map still spreads and is believed, though nothing is erased on it. The known bug is `wrong-root`.
 
-A fix is possible, and was not tried: a change would reach the map only once a second voter had come to the same. Every start and every recovery reads the map, and must go on without that voter, so it is not small.
+- **A replica that is alone.** The root's only voter has nobody to ask. A leader that is [unaided](bug-new-disputed-rows-are-read.md#the-loss-of-one-replica-stopped-the-reads) goes on by itself, or the loss of one node would stop the root.
+  So does a voter that starts, and for a second finds no leader and gets no opinion: after a loss of power, its rows may be all that names the others' addresses. Neither does so in a dispute, or while an objection stands.
+  `TestAReplicaOfTheRootThatStartsAloneGivesNoWrongMap` is expected to fail.
+- **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other.
+- **A node's own copy.** A map that was right can go wrong in any node's memory. That node believes it, saves it, and passes it on to those that are behind. `TestATombstoneThatOnlyTheRootsLeaderHasHidesNoFile`, which spoils such a copy, is expected to fail.
+  No second voter can help that node. A checksum that travels with the map could protect the others, and was not tried: a node that refuses changes would need a way to start over, and the recovery of old disks relies on every map catching up.
