@@ -43,7 +43,7 @@ func (g *trio) startRoot(spoil func(*clusterpb.Namespace), nodes ...uint32) {
 			g.t.Fatal(err)
 		}
 	}
-	time.Sleep(5 * time.Second)
+	time.Sleep(10 * time.Second) // It outlasts the pause between two comparisons out of turn.
 }
 
 func (g *trio) allCaches() []*cluster.Cache {
