@@ -216,7 +216,8 @@ func (s *Server) mayReleaseAlone(leaderless bool) bool {
 	status, _ := s.host.Status(cluster.RootGroup)
 	s.root.mu.Lock()
 	defer s.root.mu.Unlock()
-	return (status.Unaided || leaderless && status.Leader == 0) && !status.InDoubt && status.Stopped == nil && s.root.objected <= s.root.seconded
+	alone := status.Unaided || leaderless && status.Leader == 0
+	return alone && !status.InDoubt && status.Stopped == nil && s.ctx.Err() == nil && s.root.objected <= s.root.seconded
 }
 
 func (s *Server) opineOnMap(ctx context.Context, motion *metapb.Motion, mark *consensus.Mark) (*metapb.Opinion, error) {
