@@ -89,7 +89,7 @@ While two replicas count packs differently and no third decides, a drain does no
   `TestTheLastReplicaInAnOutageServesNoWrongRows` is expected to fail, as the known bug `wrong-rows`. If two replicas of five are left, their answers are not compared either. A leader that is unaided is alone too.
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other. To refuse a copy's word would stop a group that has just mended itself and lost its third voter.
   `TestACountThatIsWrongOnTwoReplicasAlikeIsNotGiven` is expected to fail.
-- **The root.** Its results and its map go by one replica, though [nothing is erased on that](bug-new-wrong-root.md).
+- **The root.** Its results and its map [are now seconded too](bug-new-wrong-root.md#the-wrong-map-spread), with the same limits.
 - **A count that nobody opposes in time.** That includes a disputed replica beside only its copy. `TestAWrongCountIsNotGivenWhileNoVoterCanObject` is expected to fail. If repair logs such a count as mended, the pack waits for the namespace's next trouble,
   even after the rows are put right. `status` gives its second replicas 1 s in all, and compares only counts of the same entry, so of a namespace that is being written to it may go by one. In a group that waits, a replica that is ahead of the others is alone.
 - **Not tried:** a leader whose rows show no trouble and no faulty pack at all starts no count. And one replica lists the shards that the stores are asked about for a commit (`ListReferences`, `Find`), an inventory check (`TakeInventory`),
