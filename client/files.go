@@ -31,7 +31,9 @@ type File struct {
 }
 
 // IsSameWrite reports whether two looks at one path found the same write of it, in a transaction or a branch too.
-func (f File) IsSameWrite(other File) bool { return f.Version == other.Version && f.written == other.written }
+func (f File) IsSameWrite(other File) bool {
+	return f.Version == other.Version && f.written == other.written
+}
 
 // IsFolder reports whether the entry stands for all that lies under its path.
 func (f File) IsFolder() bool { return strings.HasSuffix(f.Path, "/") }
