@@ -57,6 +57,7 @@ type Change struct {
 	source      Source
 	contentType string
 	metadata    map[string]string
+	s3Headers   map[string]string
 	ifVersion   *uint64
 }
 
@@ -96,6 +97,9 @@ func (c Change) WithContentType(contentType string) Change { c.contentType = con
 // WithMetadata sets the user's own metadata of a Put.
 func (c Change) WithMetadata(metadata map[string]string) Change { c.metadata = metadata; return c }
 
+// WithS3Headers gives a Put those of the File that it is a copy of.
+func (c Change) WithS3Headers(headers map[string]string) Change { c.s3Headers = headers; return c }
+
 // IfVersion makes the commit a Conflict unless each path that the change writes or deletes was last
 // written by that version. 0 means absent.
 func (c Change) IfVersion(version uint64) Change { c.ifVersion = &version; return c }
@@ -128,7 +132,7 @@ func (c *Change) encode() *varvepb.Change {
 	change := &varvepb.Change{Path: c.path, Recursive: c.recursive, IfVersion: c.ifVersion}
 	switch c.op {
 	case opPut:
-		put := &varvepb.Put{ContentType: c.contentType, Metadata: c.metadata}
+		put := &varvepb.Put{ContentType: c.contentType, Metadata: c.metadata, S3Headers: c.s3Headers}
 		if c.source.size >= 0 {
 			put.Size = new(uint64(c.source.size))
 		}

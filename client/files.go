@@ -20,6 +20,8 @@ type File struct {
 	ContentType string `json:"content_type,omitempty"`
 	// Metadata is left out of listings that do not ask for it.
 	Metadata map[string]string `json:"metadata,omitempty"`
+	// S3Headers are those that the S3 door keeps, such as Content-Encoding. They are left out of listings.
+	S3Headers map[string]string `json:"s3_headers,omitempty"`
 	// Modified is the wall-clock time of that commit, for people. It decides nothing.
 	Modified time.Time `json:"modified,omitzero"`
 	// ETag is equal for equal contents, and only for those. It is left out of listings.
@@ -31,7 +33,9 @@ type File struct {
 }
 
 // IsSameWrite reports whether two looks at one path found the same write of it, in a transaction or a branch too.
-func (f File) IsSameWrite(other File) bool { return f.Version == other.Version && f.written == other.written }
+func (f File) IsSameWrite(other File) bool {
+	return f.Version == other.Version && f.written == other.written
+}
 
 // IsFolder reports whether the entry stands for all that lies under its path.
 func (f File) IsFolder() bool { return strings.HasSuffix(f.Path, "/") }
@@ -164,7 +168,8 @@ func (c *Client) Files(ctx context.Context, prefix Address, options ListOptions)
 func decodeFile(f *varvepb.File) File {
 	file := File{
 		Path: f.GetPath(), Size: int64(f.GetSize()), Version: f.GetVersion(), ETag: f.GetEtag(),
-		ContentType: f.GetContentType(), Metadata: f.GetMetadata(), Modified: decodeTime(f.GetModifiedUnixMs()), written: f.GetWritten(),
+		ContentType: f.GetContentType(), Metadata: f.GetMetadata(), Modified: decodeTime(f.GetModifiedUnixMs()),
+		S3Headers: f.GetS3Headers(), written: f.GetWritten(),
 	}
 	for _, b := range f.GetBlocks() {
 		file.Blocks = append(file.Blocks, Block{SHA256: b.Sha256, Size: int64(b.Size)})

@@ -196,8 +196,10 @@ func measure(changes []Change) (fileBytes, bodyBytes int64, once bool) {
 // encodedBytes is about the size of a change, without its file.
 func (c *Change) encodedBytes() int64 {
 	size := changePartBytes + len(c.path) + len(c.from) + len(c.fromRef) + len(c.contentType)
-	for key, value := range c.metadata {
-		size += len(key) + len(value) + 8
+	for _, pairs := range []map[string]string{c.metadata, c.s3Headers} {
+		for key, value := range pairs {
+			size += len(key) + len(value) + 8
+		}
 	}
 	return int64(size)
 }

@@ -153,7 +153,7 @@ func copyAcross(ctx context.Context, c *client.Client, from, to client.Address, 
 		put := client.Put(to.Path+strings.TrimPrefix(file.Path, from.Path), source)
 		mu.Lock()
 		defer mu.Unlock()
-		b.changes = append(b.changes, put.WithContentType(stat.ContentType).WithMetadata(stat.Metadata))
+		b.changes = append(b.changes, put.WithContentType(stat.ContentType).WithMetadata(stat.Metadata).WithS3Headers(stat.S3Headers))
 		b.bytes += stat.Size
 		return nil
 	}

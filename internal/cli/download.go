@@ -155,7 +155,7 @@ func (f fetcher) compare(ctx context.Context, remote client.File, want attribute
 // whose bytes must not pass for those of the first.
 func openAsSeen(ctx context.Context, c *client.Client, file client.Address, seen client.Stat) (*client.VerifiedReader, error) {
 	r, err := c.OpenVerified(ctx, file.Pin(seen.At))
-	if err == nil && (r.ETag != seen.ETag || r.ContentType != seen.ContentType || !maps.Equal(r.Metadata, seen.Metadata)) {
+	if err == nil && (r.ETag != seen.ETag || r.ContentType != seen.ContentType || !maps.Equal(r.Metadata, seen.Metadata) || !maps.Equal(r.S3Headers, seen.S3Headers)) {
 		_ = r.Close()
 		return nil, replacedMeanwhile(file)
 	}

@@ -3,7 +3,13 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
+	"unicode/utf8"
 
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -51,4 +57,26 @@ func (g *Gateway) ListUploads(ctx context.Context, name, transaction string, lis
 func (g *Gateway) FindCall(ctx context.Context, name string, find *pb.FindCall) (*pb.Key, error) {
 	answer, err := g.askByName(ctx, name, &pb.Query{Op: &pb.Query_FindCall{FindCall: find}})
 	return answer.GetCall(), err
+}
+
+// MaxKeptHeaderBytes bounds an object's KeptHeaders together.
+const MaxKeptHeaderBytes = 4 << 10
+
+// KeptHeaders are stored with an object, and the S3 door sends them with it.
+func KeptHeaders() []string {
+	return []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires"}
+}
+
+// objectWith is for a native put that has such headers. It takes no more than the S3 door would.
+func objectWith(path string, headers map[string]string) (*pb.Object, error) {
+	o := &pb.Object{}
+	for _, name := range KeptHeaders() {
+		if value := headers[name]; value != "" && httpguts.ValidHeaderFieldValue(value) && utf8.ValidString(value) {
+			o.Headers = append(o.Headers, name, value)
+		}
+	}
+	if len(o.Headers) != 2*len(headers) || len(strings.Join(o.Headers, " ")) > MaxKeptHeaderBytes {
+		return nil, errs.New(errs.Invalid, "the s3_headers of %q must be of %v, and at most %d bytes of text", path, KeptHeaders(), MaxKeptHeaderBytes)
+	}
+	return o, names.CheckPath(path) // The log takes an object's path for that of a folder's marker too.
 }

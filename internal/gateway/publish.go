@@ -137,6 +137,13 @@ func (p *Publish) Add(change *varvepb.Change, content Content) error {
 		}
 		change.IfEtag = "" // The log has its own field.
 	}
+	if put := change.GetPut(); len(put.GetS3Headers()) > 0 {
+		var err error
+		if added.Object, err = objectWith(change.Path, put.S3Headers); err != nil {
+			return err
+		}
+		put.S3Headers = nil
+	}
 	return p.AddLogged(added, content)
 }
 

@@ -3513,7 +3513,9 @@ type Put struct {
 	// The file's bytes, in a CommitRequest. In a publish they follow as parts instead.
 	Content []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
 	// The file's size, if it is known. The bytes must then match it, and the gateway needs less memory.
-	Size          *uint64 `protobuf:"varint,4,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	Size *uint64 `protobuf:"varint,4,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	// For a copy: those of the File that it was read from.
+	S3Headers     map[string]string `protobuf:"bytes,601,rep,name=s3_headers,json=s3Headers,proto3" json:"s3_headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3574,6 +3576,13 @@ func (x *Put) GetSize() uint64 {
 		return *x.Size
 	}
 	return 0
+}
+
+func (x *Put) GetS3Headers() map[string]string {
+	if x != nil {
+		return x.S3Headers
+	}
+	return nil
 }
 
 type Delete struct {
@@ -4243,7 +4252,9 @@ type File struct {
 	Etag string `protobuf:"bytes,8,opt,name=etag,proto3" json:"etag,omitempty"`
 	// For what a transaction has written itself: a number that is greater after each write. With `version` it tells
 	// a reader of several files whether each is still the one that was listed.
-	Written       uint64 `protobuf:"varint,600,opt,name=written,proto3" json:"written,omitempty"`
+	Written uint64 `protobuf:"varint,600,opt,name=written,proto3" json:"written,omitempty"`
+	// Those that the S3 door keeps with an object, such as Content-Encoding, so that a copy can keep them. Not in listings.
+	S3Headers     map[string]string `protobuf:"bytes,601,rep,name=s3_headers,json=s3Headers,proto3" json:"s3_headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4339,6 +4350,13 @@ func (x *File) GetWritten() uint64 {
 		return x.Written
 	}
 	return 0
+}
+
+func (x *File) GetS3Headers() map[string]string {
+	if x != nil {
+		return x.S3Headers
+	}
+	return nil
 }
 
 type Block struct {
@@ -6425,13 +6443,18 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"if_version\x18\x06 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12\x18\n" +
 	"\aif_etag\x18\xcd\x01 \x01(\tR\x06ifEtagB\x04\n" +
 	"\x02opB\r\n" +
-	"\v_if_version\"\xda\x01\n" +
+	"\v_if_version\"\xd6\x02\n" +
 	"\x03Put\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x127\n" +
 	"\bmetadata\x18\x02 \x03(\v2\x1b.varve.v1.Put.MetadataEntryR\bmetadata\x12\x18\n" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12\x17\n" +
-	"\x04size\x18\x04 \x01(\x04H\x00R\x04size\x88\x01\x01\x1a;\n" +
+	"\x04size\x18\x04 \x01(\x04H\x00R\x04size\x88\x01\x01\x12<\n" +
+	"\n" +
+	"s3_headers\x18\xd9\x04 \x03(\v2\x1c.varve.v1.Put.S3HeadersEntryR\ts3Headers\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eS3HeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
 	"\x05_size\"'\n" +
@@ -6486,7 +6509,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\fStatResponse\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12'\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x04R\x02at\"\xe4\x02\n" +
+	"\x02at\x18\x03 \x01(\x04R\x02at\"\xe1\x03\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x18\n" +
@@ -6496,8 +6519,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x10modified_unix_ms\x18\x06 \x01(\x03R\x0emodifiedUnixMs\x12'\n" +
 	"\x06blocks\x18\a \x03(\v2\x0f.varve.v1.BlockR\x06blocks\x12\x12\n" +
 	"\x04etag\x18\b \x01(\tR\x04etag\x12\x19\n" +
-	"\awritten\x18\xd8\x04 \x01(\x04R\awritten\x1a;\n" +
+	"\awritten\x18\xd8\x04 \x01(\x04R\awritten\x12=\n" +
+	"\n" +
+	"s3_headers\x18\xd9\x04 \x03(\v2\x1d.varve.v1.File.S3HeadersEntryR\ts3Headers\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eS3HeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
 	"\x05Block\x12\x16\n" +
@@ -6703,7 +6731,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -6794,7 +6822,9 @@ var file_varvepb_varve_proto_goTypes = []any{
 	nil,                              // 86: varve.v1.StatusResponse.BuildsEntry
 	nil,                              // 87: varve.v1.StatusResponse.RefusalsPerSecondEntry
 	nil,                              // 88: varve.v1.Put.MetadataEntry
-	nil,                              // 89: varve.v1.File.MetadataEntry
+	nil,                              // 89: varve.v1.Put.S3HeadersEntry
+	nil,                              // 90: varve.v1.File.MetadataEntry
+	nil,                              // 91: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	2,  // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -6830,101 +6860,103 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	52, // 30: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	53, // 31: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	88, // 32: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	4,  // 33: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	49, // 34: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	54, // 35: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	49, // 36: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	54, // 37: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	61, // 38: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,  // 39: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	60, // 40: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	61, // 41: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	89, // 42: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	61, // 43: varve.v1.File.blocks:type_name -> varve.v1.Block
-	60, // 44: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	4,  // 45: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,  // 46: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	68, // 47: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	71, // 48: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	74, // 49: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	61, // 50: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,  // 51: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	54, // 52: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,  // 53: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	83, // 54: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,  // 55: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20, // 56: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30, // 57: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32, // 58: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33, // 59: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35, // 60: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	37, // 61: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	13, // 62: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14, // 63: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15, // 64: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16, // 65: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18, // 66: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	42, // 67: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	43, // 68: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	44, // 69: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	46, // 70: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	47, // 71: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	55, // 72: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	57, // 73: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	58, // 74: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	62, // 75: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	69, // 76: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	72, // 77: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	75, // 78: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	84, // 79: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,  // 80: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	77, // 81: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	78, // 82: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	79, // 83: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	79, // 84: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	81, // 85: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	64, // 86: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	65, // 87: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	66, // 88: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,  // 89: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21, // 90: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31, // 91: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29, // 92: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34, // 93: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	36, // 94: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	38, // 95: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	12, // 96: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12, // 97: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12, // 98: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17, // 99: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19, // 100: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	41, // 101: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	41, // 102: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	45, // 103: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	41, // 104: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	48, // 105: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,  // 106: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,  // 107: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	59, // 108: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	63, // 109: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	70, // 110: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	73, // 111: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	76, // 112: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	85, // 113: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,  // 114: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,  // 115: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,  // 116: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	80, // 117: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	83, // 118: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	82, // 119: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,  // 120: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,  // 121: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	67, // 122: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	89, // [89:123] is the sub-list for method output_type
-	55, // [55:89] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	89, // 33: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	4,  // 34: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	49, // 35: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	54, // 36: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	49, // 37: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	54, // 38: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	61, // 39: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	4,  // 40: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	60, // 41: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	61, // 42: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	90, // 43: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	61, // 44: varve.v1.File.blocks:type_name -> varve.v1.Block
+	91, // 45: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	60, // 46: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	4,  // 47: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,  // 48: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	68, // 49: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	71, // 50: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	74, // 51: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	61, // 52: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,  // 53: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	54, // 54: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,  // 55: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	83, // 56: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	6,  // 57: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20, // 58: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30, // 59: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32, // 60: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33, // 61: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35, // 62: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	37, // 63: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	13, // 64: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14, // 65: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15, // 66: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16, // 67: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18, // 68: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	42, // 69: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	43, // 70: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	44, // 71: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	46, // 72: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	47, // 73: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	55, // 74: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	57, // 75: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	58, // 76: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	62, // 77: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	69, // 78: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	72, // 79: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	75, // 80: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	84, // 81: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,  // 82: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	77, // 83: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	78, // 84: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	79, // 85: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	79, // 86: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	81, // 87: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	64, // 88: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	65, // 89: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	66, // 90: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	7,  // 91: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21, // 92: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31, // 93: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29, // 94: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34, // 95: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	36, // 96: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	38, // 97: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	12, // 98: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12, // 99: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12, // 100: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17, // 101: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19, // 102: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	41, // 103: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	41, // 104: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	45, // 105: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	41, // 106: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	48, // 107: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,  // 108: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,  // 109: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	59, // 110: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	63, // 111: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	70, // 112: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	73, // 113: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	76, // 114: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	85, // 115: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,  // 116: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,  // 117: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,  // 118: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	80, // 119: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	83, // 120: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	82, // 121: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,  // 122: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,  // 123: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	67, // 124: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	91, // [91:125] is the sub-list for method output_type
+	57, // [57:91] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -6957,7 +6989,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   89,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -193,3 +193,12 @@ def test_an_append_keeps_what_was_there(client, ns, fs, tmp_path, cached):
         log.write(b"+")
     file = client.stat(f"{ns}/log")
     assert (client.read(f"{ns}/log"), file.content_type, file.metadata) == (b"old+", "text/csv", {"unit": "K"})
+
+
+def test_a_move_to_another_namespace_and_an_append_keep_the_headers_of_s3(client, ns, fs):
+    other, headers = new_namespace(client), {"Content-Encoding": "gzip"}
+    client.publish(ns, [Put("a", b"zipped", s3_headers=headers)])
+    fs.mv(f"{ns}/a", f"{other}/a")
+    with fs.open(f"{other}/a", "ab") as file:
+        file.write(b"more")
+    assert client.stat(f"{other}/a").s3_headers == headers

@@ -15,17 +15,13 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/tidewater-imaging/varve/internal/gateway"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// The first limit is S3's.
-const maxMetadataBytes, maxKeptHeaderBytes = 2 << 10, 4 << 10
-
-// keptHeaders are stored with an object, and sent with it.
-func keptHeaders() []string {
-	return []string{"Cache-Control", "Content-Disposition", "Content-Encoding", "Content-Language", "Expires"}
-}
+// This limit is S3's.
+const maxMetadataBytes = 2 << 10
 
 // byTurns yields a list of names and values.
 func byTurns(list []string) iter.Seq2[string, string] {
@@ -44,7 +40,7 @@ func (r *request) attributes() (*varvepb.Put, *pb.Object, error) {
 			put.Metadata[strings.ToLower(name)], metadataBytes = value, metadataBytes+len(name)+len(value)
 		}
 	}
-	for _, name := range keptHeaders() {
+	for _, name := range gateway.KeptHeaders() {
 		value := strings.Join(r.Header[name], ",")
 		if name == "Content-Encoding" {
 			value = withoutChunking(value)
@@ -56,8 +52,8 @@ func (r *request) attributes() (*varvepb.Put, *pb.Object, error) {
 	switch kept := strings.Join(o.Headers, " "); {
 	case metadataBytes > maxMetadataBytes:
 		return nil, nil, s3err.GetMetadataTooLargeErr(metadataBytes, maxMetadataBytes)
-	case len(kept) > maxKeptHeaderBytes || !utf8.ValidString(kept):
-		return nil, nil, invalidArgument("an object's headers are at most %d bytes of UTF-8", maxKeptHeaderBytes)
+	case len(kept) > gateway.MaxKeptHeaderBytes || !utf8.ValidString(kept):
+		return nil, nil, invalidArgument("an object's headers are at most %d bytes of UTF-8", gateway.MaxKeptHeaderBytes)
 	}
 	return put, o, nil
 }

@@ -99,7 +99,7 @@ func (r *request) copyOnce(name string, write func() (*pb.Object, error)) error 
 	asked := r.Header.Clone()
 	maps.DeleteFunc(asked, func(name string, _ []string) bool {
 		return !strings.HasPrefix(name, headerCopySource) && !strings.HasPrefix(name, metadataPrefix) && !strings.HasPrefix(name, checksumPrefix) &&
-			name != "X-Amz-Metadata-Directive" && name != "Content-Type" && !slices.Contains(keptHeaders(), name)
+			name != "X-Amz-Metadata-Directive" && name != "Content-Type" && !slices.Contains(gateway.KeptHeaders(), name)
 	})
 	r.asked = fmt.Sprintf("copy %q %q %q", r.key, r.query.Get("partNumber"), asked)
 	r.keep = func(o *pb.Object) []byte {

@@ -8,6 +8,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/internal/gateway"
 )
 
 // resource is what a request's path names.
@@ -34,7 +35,7 @@ func operations() []operation {
 	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
 	listing := func(more ...string) []string { return append(more, "prefix", "delimiter", "encoding-type") }
 	reading := []string{"versionId", "partNumber", "response-content-type"}
-	for _, name := range keptHeaders() {
+	for _, name := range gateway.KeptHeaders() {
 		reading = append(reading, overridePrefix+strings.ToLower(name))
 	}
 	return []operation{

@@ -84,7 +84,7 @@ func (s step) gateReuse(change *pb.Change, inTransaction bool) *pb.Result {
 // has the form of a multipart object's, which clients do not take for an MD5.
 func summary(file *pb.File) *pb.Object {
 	switch o := file.Object; {
-	case o != nil:
+	case o.GetEtag() != "":
 		return &pb.Object{Etag: o.Etag, ChecksumAlgorithm: o.ChecksumAlgorithm, Checksum: o.Checksum, Upload: o.Upload}
 	case file.Size == 0:
 		return &pb.Object{Etag: emptyMD5}

@@ -176,6 +176,9 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 	found := &pb.Located{File: t.stamped(q.Path, file), At: t.at, Offset: min(q.Offset, file.Size)}
 	found.Expires = t.header.Settings.GetKeepVersions() > 0 || t.header.Settings.GetKeepForMs() > 0
 	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), etag(file)
+	if headers := file.Object.GetHeaders(); len(headers) > 0 {
+		found.File.S3Headers = metadataMap(headers)
+	}
 	if q.Etag != "" && q.Etag != found.File.Etag {
 		return nil, errs.New(errs.Conflict, "%q has other contents than it had", q.Path)
 	}

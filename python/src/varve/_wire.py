@@ -16,7 +16,8 @@ def change_part(change: Change, size: int) -> bytes:
     match change:
         case Put():
             metadata = b"".join(_bytes(2, _text(1, name) + _text(2, value)) for name, value in (change.metadata or {}).items())
-            fields += _bytes(3, _text(1, change.content_type) + metadata + _number(4, size))
+            headers = b"".join(_bytes(601, _text(1, name) + _text(2, value)) for name, value in (change.s3_headers or {}).items())
+            fields += _bytes(3, _text(1, change.content_type) + metadata + _number(4, size) + headers)
         case Delete():
             fields += _number(2, change.recursive) + _bytes(4, _number(1, change.missing_ok))
         case Copy():

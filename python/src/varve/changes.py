@@ -27,6 +27,8 @@ class Put:
     _: KW_ONLY
     content_type: str = ""
     metadata: Mapping[str, str] | None = None
+    #: For a copy: those of the File that it was read from.
+    s3_headers: Mapping[str, str] | None = None
     if_version: int | None = None
     if_etag: str = ""
 

@@ -243,7 +243,9 @@ class VarveFileSystem(AbstractFileSystem):
             file = content.raw.file  # One look, since a branch is not pinned.
             if self._takes_changing(call, source):
                 call.looks.saw(source, file._stamp)
-            changes.append(Put(to.path, content, content_type=file.content_type, metadata=file.metadata))
+            changes.append(
+                Put(to.path, content, content_type=file.content_type, metadata=file.metadata, s3_headers=file.s3_headers)
+            )
             if move:
                 call.moved[source.with_path("")].append(Delete(source.path, **_unchanged(file)))
 
@@ -459,7 +461,8 @@ def _raise_if_denied(error: OSError) -> None:
 
 
 def _put(at: Address, content: Any, options: dict[str, Any], **condition: Any) -> Put:
-    return Put(at.path, content, content_type=options.get("content_type", ""), metadata=options.get("metadata"), **condition)
+    given = {name: options[name] for name in ("content_type", "metadata", "s3_headers") if name in options}
+    return Put(at.path, content, **given, **condition)
 
 
 def _kept_from(old: Any) -> dict[str, Any]:
@@ -467,7 +470,8 @@ def _kept_from(old: Any) -> dict[str, Any]:
     if old is None:
         return {}
     file: File = old.raw.file
-    return {"content_type": file.content_type, "metadata": {key: value for key, value in file.metadata.items() if key != "mtime"}}
+    metadata = {key: value for key, value in file.metadata.items() if key != "mtime"}
+    return {"content_type": file.content_type, "metadata": metadata, "s3_headers": file.s3_headers}
 
 
 def _unchanged(file: File) -> dict[str, Any]:

@@ -48,11 +48,13 @@ class File(_Record):
     #: Listings leave out the etag, and the metadata unless it is asked for. Equal etags mean equal contents.
     metadata: Mapping[str, str]
     etag: str
+    #: Those that the S3 door keeps, such as Content-Encoding. Listings leave them out.
+    s3_headers: Mapping[str, str] = field(default_factory=dict)
     _stamp: Stamp = field(default=(0, 0), repr=False, compare=False)
 
     @classmethod
     def _decode(cls, message: Mapping[str, Any]) -> "File":
-        return super()._decode({**message, "_stamp": (int(message["version"]), int(message.get("written", 0)))})
+        return super()._decode({"s3_headers": {}, **message, "_stamp": (int(message["version"]), int(message.get("written", 0)))})
 
     @property
     def is_folder(self) -> bool:
