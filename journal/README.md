@@ -95,6 +95,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 ## Bugs
 
 One entry for each: how it showed, its cause, its fix, its test and its cost. The [README](../README.md#known-issues) lists those that are open.
+The numbered ones were found by independent review and fault tests of c3c69dd. If another entry does not say who found it, that was not recorded.
 
 - [Bug 01. A burst of small copies kills a namespace](bug-01-unbounded-batch.md)
 - [Bug 02. A lost upload of equal bytes destroyed a snapshot](bug-02-equal-bytes-destroy-a-snapshot.md)
@@ -177,7 +178,9 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A large copy fails a condition that always held](bug-new-condition-on-a-copy-without-a-source.md)
 - [Bug. A copy of a console's cookie outlived signing out](bug-new-cookie-outlives-signing-out.md)
 - [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
+- [New bug. A copy between namespaces drops `Content-Encoding`](bug-new-copy-drops-s3-headers.md)
 - [Bug. A copy was told `damaged` while a fallback had its file](bug-new-copy-from-a-fallback.md)
+- [New bug. `cp --key` says "nothing was applied" of a key that made a version](bug-new-copy-key-after-its-source.md)
 - [New bug. `ns create` says `invalid` while a zone is down](bug-new-create-during-an-outage.md)
 - [Bug. A later version could have an earlier time, and a date then named the wrong one](bug-new-crossed-times.md)
 - [Bug new. Tests of consensus failed in a crowd](bug-new-crowded-consensus.md)
@@ -186,18 +189,23 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. Rows that are known to be in doubt are read](bug-new-disputed-rows-are-read.md)
 - [Bug. Refused S3 documents doubled a gateway's memory](bug-new-documents-garbage.md)
 - [Bug. One emptied disk beside one unseen rollback loses commits](bug-new-emptied-beside-rolled-back.md)
+- [New bug. An export empties its manifest, or cannot make one when it is most needed](bug-new-export-and-its-manifest.md)
 - [Bug. A block read as `damaged` while a fallback had it](bug-new-fallback-is-not-read.md)
 - [New bug. An append through `filecache::` cannot make a file](bug-new-filecache-first-append.md)
 - [New bug. An append on a branch brings back bytes that were undone](bug-new-fsspec-append-on-a-branch.md)
+- [New bug. An append through fsspec replaces more than it should](bug-new-fsspec-append-replaces.md)
 - [New bug. An fsspec call of several requests undoes a write, or mixes versions](bug-new-fsspec-calls-of-several-requests.md)
 - [Bug. A copy of a file onto itself through fsspec undid another's write](bug-new-fsspec-copy-onto-itself.md)
 - [New bug. fsspec publishes a file that was only partly written](bug-new-fsspec-half-files.md)
+- [New bug. An fsspec move into a transaction destroys the only copy](bug-new-fsspec-move-into-a-transaction.md)
 - [New bug. `fs.walk` takes a refusal for an empty folder](bug-new-fsspec-refused-walk.md)
+- [New bug. An fsspec call of two commits says "nothing was applied" after the first](bug-new-fsspec-second-commit-fails.md)
 - [New bug. A second `start_transaction` drops the writes of the open one](bug-new-fsspec-second-start.md)
 - [New bug. A write that meets the end of `fs.transaction` is lost](bug-new-fsspec-write-at-the-end.md)
 - [Bug new. A leader with room answered `unknown` when no majority had any](bug-new-full-followers.md)
 - [Bug. A voter gave up its replicas beside one that had just died](bug-new-given-up-beside-a-dead-voter.md)
 - [Bug. A large move on a branch stays half done](bug-new-half-a-move-on-a-branch.md)
+- [New bug. A download of a branch gives half of one write](bug-new-half-a-write-from-a-branch.md)
 - [Bug. A merge was held up for a path that it left alone](bug-new-held-up-for-a-path-that-yields.md)
 - [Bug. The test of idle groups counted an election that was due](bug-new-idle-test-beside-others.md)
 - [Bug. The root waited for ever for a node that came back as it was before it joined](bug-new-image-from-before-the-join.md)
@@ -233,6 +241,7 @@ One entry for each: how it showed, its cause, its fix, its test and its cost. Th
 - [Bug. A read error that passes condemns a replica](bug-new-passing-read-error.md)
 - [New bug. A pickled file on a branch reads other contents in the worker](bug-new-pickled-file-on-a-branch.md)
 - [Bug. A loss of power deadlocked the tests' disk](bug-new-power-loss-deadlocks-a-test-disk.md)
+- [New bug. Six calls in Python did half of their work, or more than it](bug-new-python-halves.md)
 - [New bug. A Python `put` that is repeated with its open file publishes an empty file](bug-new-python-repeated-put.md)
 - [New bug. Python loses writes in a transaction, or commits a part of one](bug-new-python-transactions.md)
 - [Bug. A raise of protection ended for good while stores were written off](bug-new-raise-ends-beside-written-off-stores.md)
