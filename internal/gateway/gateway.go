@@ -82,6 +82,8 @@ type Gateway struct {
 	refusals       struct{ buffers, staging, stalled atomic.Uint64 }
 
 	leaseLife, transactionLife, readingPatience time.Duration
+	// askedAgain, if set, is called between the question and the next attempt of a write that was overtaken. It is for tests.
+	askedAgain func()
 	// outages has an outage for the ID of each namespace that was last found without a leader.
 	outages sync.Map
 	// clocks has a *clock for each namespace's ID.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -123,10 +123,173 @@ func TestCopiesAndMovesOfAHotFileEndAndItsWritersDoNotFail(t *testing.T) {
 	writing.Wait()
 }
 
+// lateFile runs a write that comes to take some bytes, which were read for another commit before it was asked for. If they have
+// rotted since, it is to be refused. Else it is to leave them at "e/z".
+func lateFile(t *testing.T, write func(r *rig, data []byte, rot func()) error) {
+	for name, rots := range map[string]bool{"rotten": true, "sound": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, data := newCopiesRig(t), random(wholeBlock)
+			r.put(Destination{}, "old", data)
+			r.put(Destination{}, "d/z", random(100))
+			err := write(r, data, func() {
+				if rots {
+					r.rotCopies(data[wholeBlock-100:])
+				}
+			})
+			if !rots {
+				must(t, err)
+				r.wantFile("e/z", data)
+			} else if !errs.Is(err, errs.Damaged) && !errs.Is(err, errs.Unavailable) {
+				t.Fatalf("got %v, for a copy of a file that had rotted before it was asked for", err)
+			}
+		})
+	}
+}
+
+// merged follows a write to a branch, unless that was refused. It fails the test if the merge does, since the write is then acknowledged already.
+func (r *rig) merged(branch string, err error) error {
+	if err == nil && branch != "" {
+		must(r.t, r.merge(branch, "ours"))
+	}
+	return err
+}
+
+// fill makes a folder too large for one entry.
+func (r *rig) fill(folder string) {
+	p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)
+	must(r.t, err)
+	defer p.Close()
+	for i := range 5000 {
+		must(r.t, p.Add(putOf(fmt.Sprint(folder, i)), Whole{bytes.NewReader(nil)}))
+	}
+	_, err = p.Commit(nil)
+	must(r.t, err)
+}
+
 func TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
 	t.Parallel()
-	r := newCopiesRig(t)
-	r.put(Destination{}, "d/z", random(100))
-	knownbug.Expect(t, "late-source", r.afterLateCommit("", copyOfFolder("d/", "~0", "e/"), random(wholeBlock), true) == nil,
-		"a copy from ~0 is acknowledged on the stores' word about the commit that has just replaced its source, which is older than the copy's request")
+	for _, ref := range []string{"~0", "2999-01-01", "~1"} {
+		t.Run(ref, func(t *testing.T) {
+			t.Parallel()
+			lateFile(t, func(r *rig, _ []byte, rot func()) error {
+				r.put(Destination{}, "other", random(100))
+				first := r.vouched("", copyOf("old", "d/z", false))
+				rot()
+				second := r.vouched("", copyOfFolder("d/", ref, "e/"))
+				must(r.t, first())
+				r.put(Destination{}, "other", random(100))
+				return second()
+			})
+		})
+	}
+}
+
+// The file comes after the second attempt's question, too.
+func TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		branch, ref string
+		large       bool
+	}{"~1": {"", "~1", false}, "branch ~0": {"branch", "~0", false}, "branch ~1": {"branch", "~1", false}, "branch large": {"branch", "~0", true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lateFile(t, func(r *rig, _ []byte, rot func()) error {
+				if c.large {
+					r.fill("d/")
+				}
+				if c.branch != "" {
+					r.beginRef(c.branch)
+				}
+				other := func() { r.put(Destination{}, "other", random(100)) }
+				other()
+				first := r.vouched("", copyOf("old", "d/z", false))
+				rot()
+				r.askedAgain = sync.OnceFunc(func() { must(r.t, first()); other() })
+				err := r.overtake(c.branch, copyOfFolder("d/", c.ref, "e/"), other)
+				if c.large && errs.Is(err, errs.Unavailable) {
+					err = r.change(c.branch, copyOfFolder("d/", c.ref, "e/")) // As its client would.
+				}
+				return r.merged(c.branch, err)
+			})
+		})
+	}
+}
+
+func TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *testing.T) {
+	t.Parallel()
+	for _, large := range []bool{false, true} {
+		t.Run(fmt.Sprint("large ", large), func(t *testing.T) {
+			t.Parallel()
+			lateFile(t, func(r *rig, _ []byte, rot func()) error {
+				if large {
+					r.fill("d/")
+				}
+				first := r.vouched(r.beginRef("branch"), copyOf("old", "d/z", false))
+				rot()
+				second := r.vouched("branch", copyOf("d/", "e/", true))
+				must(r.t, first())
+				return r.merged("branch", second())
+			})
+		})
+	}
+}
+
+// Its first file is all that a last question would have read.
+func TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+	t.Parallel()
+	lateFile(t, func(r *rig, _ []byte, rot func()) error {
+		r.put(Destination{}, "d/a", random(block.MaxBytes))
+		first := r.vouched("", copyOf("old", "d/z", false))
+		rot()
+		p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)
+		must(r.t, err)
+		defer p.Close()
+		must(r.t, p.Add(copyOf("d/", "e/", false), nil))
+		must(r.t, p.spillPiece())
+		must(r.t, first())
+		must(r.t, p.Add(putOf("note"), Whole{bytes.NewReader(nil)}))
+		_, err = p.Commit(nil)
+		return err
+	})
+}
+
+// A writer overtakes each question, unless it is made to wait.
+func TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		written, to, ref string
+		large            bool
+	}{
+		"~0": {"", "", "~0", false}, "~1": {"", "", "~1", false}, "to a branch": {"", "branch", "~0", false},
+		"within a branch": {"branch", "branch", "", false}, "large within a branch": {"branch", "branch", "", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newCopiesRig(t)
+			if c.large {
+				r.fill("d/")
+			}
+			r.put(Destination{}, "d/z", random(100))
+			r.put(Destination{}, "d/z", random(100))
+			r.beginRef("branch")
+			var writing sync.WaitGroup
+			var done atomic.Bool
+			defer writing.Wait()
+			defer done.Store(true)
+			for range 4 {
+				writing.Go(func() {
+					for !done.Load() {
+						if _, err := r.publish(Destination{Transaction: c.written}, nil, &pb.Change{Change: putOf("d/z")}, Whole{bytes.NewReader(random(100))}); err != nil {
+							t.Error(err)
+							return
+						}
+					}
+				})
+			}
+			for range 3 {
+				r.mustChange(c.to, copyOfFolder("d/", c.ref, "e/"))
+			}
+		})
+	}
 }

@@ -256,11 +256,9 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 		p.upload.dropIntake()
 	}
 	if !spills {
-		// A large commit does not watch its copies: its question is too long for the writers of its sources to wait for.
-		piece.Options, piece.CopiesHead = options, p.asked.copiesHead
+		piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
 		result, err := p.send(piece, r)
-		// A spill would be refused whenever its source slid to other files.
-		if result.GetOvertaken() && (p.to.Transaction != "" || slices.ContainsFunc(piece.Changes, slides)) {
+		if result.GetOvertaken() && (p.to.Transaction != "" || !maySpill(piece.Changes)) {
 			result, err = p.sendOvertaken(piece, r)
 		}
 		if err != nil || !result.TooLarge && (!result.Overtaken || p.to.Transaction != "") {
@@ -366,7 +364,9 @@ func (p *Publish) stage(piece *pb.Commit) (err error) {
 			return err
 		}
 	}
-	piece.Transaction = p.spill.ref
+	if piece.Transaction, piece.CopiesHead = p.spill.ref, nil; slices.ContainsFunc(piece.Changes, namespace.CopiesInPlace) {
+		piece.CopiesHead = new(uint64) // A spill knows when the stores were asked.
+	}
 	if err = p.sendOwn(piece); errs.Is(err, errs.NotFound) && !errs.From(err, "").StaleRequest {
 		return errs.New(errs.Unavailable, "the commit's pieces were let go before it was complete; nothing was applied")
 	}

@@ -779,9 +779,13 @@ type Commit struct {
 	// It is `overtaken` if it may have come to name other files. Entries of format 2.10 have neither.
 	AskedHead  *uint64 `protobuf:"varint,345,opt,name=asked_head,json=askedHead,proto3,oneof" json:"asked_head,omitempty"`
 	AskedStamp []byte  `protobuf:"bytes,346,opt,name=asked_stamp,json=askedStamp,proto3" json:"asked_stamp,omitempty"`
-	// For a small commit that copies from the newest version: the head from before the stores were asked. It is `overtaken` if it takes a later file.
-	// In a spill's piece it sets `watches_copies`. Entries up to format 3.10 lack it.
-	CopiesHead    *uint64 `protobuf:"varint,490,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
+	// For a source that other commits can change: the head from before the stores were asked. A small commit, or a write to a branch,
+	// is `overtaken` if it takes a later file. In a spill's piece it sets `watches_copies`. Entries up to format 3.10 lack this and the next two.
+	CopiesHead *uint64 `protobuf:"varint,490,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
+	// Likewise for a copy within a branch: the last entry that had made it, or written a file there.
+	CopiesWritten *uint64 `protobuf:"varint,510,opt,name=copies_written,json=copiesWritten,proto3,oneof" json:"copies_written,omitempty"`
+	// It has been overtaken before. If it takes a later file again, the writers of its sources wait for its next attempt.
+	Freezes       bool `protobuf:"varint,511,opt,name=freezes,proto3" json:"freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +916,20 @@ func (x *Commit) GetCopiesHead() uint64 {
 		return *x.CopiesHead
 	}
 	return 0
+}
+
+func (x *Commit) GetCopiesWritten() uint64 {
+	if x != nil && x.CopiesWritten != nil {
+		return *x.CopiesWritten
+	}
+	return 0
+}
+
+func (x *Commit) GetFreezes() bool {
+	if x != nil {
+		return x.Freezes
+	}
+	return false
 }
 
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
@@ -3533,7 +3551,9 @@ type ListReferences struct {
 	Request  *varvepb.RequestId `protobuf:"bytes,6,opt,name=request,proto3" json:"request,omitempty"`
 	FromPack *blockpb.PackId    `protobuf:"bytes,7,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
 	// A pack that is lost, for `fallbacks` in the answer.
-	FallbacksOf   *blockpb.PackId `protobuf:"bytes,485,opt,name=fallbacks_of,json=fallbacksOf,proto3" json:"fallbacks_of,omitempty"`
+	FallbacksOf *blockpb.PackId `protobuf:"bytes,485,opt,name=fallbacks_of,json=fallbacksOf,proto3" json:"fallbacks_of,omitempty"`
+	// Of intents, only those that this entry or a later one has written.
+	WrittenSince  uint64 `protobuf:"varint,512,opt,name=written_since,json=writtenSince,proto3" json:"written_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3622,6 +3642,13 @@ func (x *ListReferences) GetFallbacksOf() *blockpb.PackId {
 		return x.FallbacksOf
 	}
 	return nil
+}
+
+func (x *ListReferences) GetWrittenSince() uint64 {
+	if x != nil {
+		return x.WrittenSince
+	}
+	return 0
 }
 
 type References struct {
@@ -5698,7 +5725,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
 	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xdb\x04\n" +
+	"\x02op\"\xb6\x05\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -5718,10 +5745,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\vasked_stamp\x18\xda\x02 \x01(\fR\n" +
 	"askedStamp\x12%\n" +
 	"\vcopies_head\x18\xea\x03 \x01(\x04H\x02R\n" +
-	"copiesHead\x88\x01\x01B\x0f\n" +
+	"copiesHead\x88\x01\x01\x12+\n" +
+	"\x0ecopies_written\x18\xfe\x03 \x01(\x04H\x03R\rcopiesWritten\x88\x01\x01\x12\x19\n" +
+	"\afreezes\x18\xff\x03 \x01(\bR\afreezesB\x0f\n" +
 	"\r_seek_versionB\r\n" +
 	"\v_asked_headB\x0e\n" +
-	"\f_copies_headJ\x04\b\x04\x10\a\"\x86\x01\n" +
+	"\f_copies_headB\x11\n" +
+	"\x0f_copies_writtenJ\x04\b\x04\x10\a\"\x86\x01\n" +
 	"\x05Batch\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
 	"\n" +
@@ -5912,7 +5942,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xbf\x03\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xe5\x03\n" +
 	"\x0eListReferences\x122\n" +
 	"\x02of\x18\x01 \x01(\x0e2\".varve.namespace.ListReferences.OfR\x02of\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
@@ -5922,7 +5952,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"from_block\x18\x05 \x01(\rR\tfromBlock\x12-\n" +
 	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x120\n" +
 	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\x127\n" +
-	"\ffallbacks_of\x18\xe5\x03 \x01(\v2\x13.varve.block.PackIdR\vfallbacksOf\"W\n" +
+	"\ffallbacks_of\x18\xe5\x03 \x01(\v2\x13.varve.block.PackIdR\vfallbacksOf\x12$\n" +
+	"\rwritten_since\x18\x80\x04 \x01(\x04R\fwrittenSince\"W\n" +
 	"\x02Of\x12\x0e\n" +
 	"\n" +
 	"OF_CHANGES\x10\x00\x12\x12\n" +

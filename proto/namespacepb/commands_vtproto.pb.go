@@ -320,6 +320,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.SeekFrom = m.SeekFrom
 	r.Attempt = m.Attempt.CloneVT()
 	r.Awaited = m.Awaited
+	r.Freezes = m.Freezes
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -373,6 +374,10 @@ func (m *Commit) CloneVT() *Commit {
 	if rhs := m.CopiesHead; rhs != nil {
 		tmpVal := *rhs
 		r.CopiesHead = &tmpVal
+	}
+	if rhs := m.CopiesWritten; rhs != nil {
+		tmpVal := *rhs
+		r.CopiesWritten = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1464,6 +1469,7 @@ func (m *ListReferences) CloneVT() *ListReferences {
 	r.Transaction = m.Transaction
 	r.From = m.From
 	r.FromBlock = m.FromBlock
+	r.WrittenSince = m.WrittenSince
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -3128,6 +3134,25 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Freezes {
+		i--
+		if m.Freezes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.CopiesWritten != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CopiesWritten))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.CopiesHead != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CopiesHead))
@@ -6108,6 +6133,13 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WrittenSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenSince))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.FallbacksOf != nil {
 		if vtmsg, ok := interface{}(m.FallbacksOf).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -9060,6 +9092,12 @@ func (m *Commit) SizeVT() (n int) {
 	if m.CopiesHead != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CopiesHead))
 	}
+	if m.CopiesWritten != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CopiesWritten))
+	}
+	if m.Freezes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10271,6 +10309,9 @@ func (m *ListReferences) SizeVT() (n int) {
 			l = proto.Size(m.FallbacksOf)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WrittenSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13198,6 +13239,46 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CopiesHead = &v
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesWritten", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CopiesWritten = &v
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Freezes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Freezes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19501,6 +19582,25 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 512:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenSince", wireType)
+			}
+			m.WrittenSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

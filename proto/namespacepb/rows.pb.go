@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Header struct {
@@ -166,7 +166,8 @@ type Header struct {
 	// Rows of the table of fallbacks.
 	Fallbacks uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	// About what it would write to delete every living file. Those that format 3.10 or before wrote are not in it.
-	DeletionBytes uint64 `protobuf:"varint,451,opt,name=deletion_bytes,json=deletionBytes,proto3" json:"deletion_bytes,omitempty"`
+	DeletionBytes uint64    `protobuf:"varint,451,opt,name=deletion_bytes,json=deletionBytes,proto3" json:"deletion_bytes,omitempty"`
+	Freezes       []*Freeze `protobuf:"bytes,513,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +587,85 @@ func (x *Header) GetDeletionBytes() uint64 {
 	return 0
 }
 
+func (x *Header) GetFreezes() []*Freeze {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+// Freeze keeps the writers of an overtaken write's sources waiting until its next attempt.
+type Freeze struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the write's request.
+	Nonce []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The branch that has the sources, or 0 for the newest version.
+	Lease uint64 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	// As in a Source.
+	Prefixes      [][]byte `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	UntilMs       uint64   `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freeze) Reset() {
+	*x = Freeze{}
+	mi := &file_namespacepb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freeze) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freeze) ProtoMessage() {}
+
+func (x *Freeze) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
+func (*Freeze) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Freeze) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Freeze) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Freeze) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Freeze) GetUntilMs() uint64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // StagedCommit is the commit of a transaction that is too large for one entry. It is first checked for
 // conflicts, a piece at a time. One entry then gives it its version, and from there on its intents are
 // part of the tree, and are moved into the tables of files a piece at a time.
@@ -621,15 +701,21 @@ type StagedCommit struct {
 	AskedIndex   uint64 `protobuf:"varint,165,opt,name=asked_index,json=askedIndex,proto3" json:"asked_index,omitempty"`
 	VouchedIndex uint64 `protobuf:"varint,166,opt,name=vouched_index,json=vouchedIndex,proto3" json:"vouched_index,omitempty"`
 	// Since they were asked it has come to put back another file. Then the entry that asks again, and holds up the writers of its folders.
-	Overtaken     bool   `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
-	HoldingIndex  uint64 `protobuf:"varint,346,opt,name=holding_index,json=holdingIndex,proto3" json:"holding_index,omitempty"`
+	Overtaken    bool   `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	HoldingIndex uint64 `protobuf:"varint,346,opt,name=holding_index,json=holdingIndex,proto3" json:"holding_index,omitempty"`
+	// For a spill that watches its copies: when the question was put, and how long the one before it took.
+	AskedMs uint64 `protobuf:"varint,514,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
+	TookMs  uint64 `protobuf:"varint,515,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
+	// Once it has been overtaken: the entry that brought the answer about all its files, and the one since which it has come to name those in question.
+	WholeIndex    uint64 `protobuf:"varint,516,opt,name=whole_index,json=wholeIndex,proto3" json:"whole_index,omitempty"`
+	LateSince     uint64 `protobuf:"varint,517,opt,name=late_since,json=lateSince,proto3" json:"late_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_namespacepb_rows_proto_msgTypes[1]
+	mi := &file_namespacepb_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +727,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[1]
+	mi := &file_namespacepb_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +740,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{1}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StagedCommit) GetLease() uint64 {
@@ -804,6 +890,34 @@ func (x *StagedCommit) GetHoldingIndex() uint64 {
 	return 0
 }
 
+func (x *StagedCommit) GetAskedMs() uint64 {
+	if x != nil {
+		return x.AskedMs
+	}
+	return 0
+}
+
+func (x *StagedCommit) GetTookMs() uint64 {
+	if x != nil {
+		return x.TookMs
+	}
+	return 0
+}
+
+func (x *StagedCommit) GetWholeIndex() uint64 {
+	if x != nil {
+		return x.WholeIndex
+	}
+	return 0
+}
+
+func (x *StagedCommit) GetLateSince() uint64 {
+	if x != nil {
+		return x.LateSince
+	}
+	return 0
+}
+
 // File is a path's content from the version of its birth until the next commit to the path.
 // A dead file that no version needs, and is kept only as evidence of a deletion, is a tombstone: it has no
 // content, and a birth of 2^64-1.
@@ -826,7 +940,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_namespacepb_rows_proto_msgTypes[2]
+	mi := &file_namespacepb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +952,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[2]
+	mi := &file_namespacepb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +965,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{2}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *File) GetBirth() uint64 {
@@ -927,7 +1041,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_namespacepb_rows_proto_msgTypes[3]
+	mi := &file_namespacepb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1053,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[3]
+	mi := &file_namespacepb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1066,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{3}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Block) GetPack() *blockpb.PackId {
@@ -1011,7 +1125,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_namespacepb_rows_proto_msgTypes[4]
+	mi := &file_namespacepb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1137,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[4]
+	mi := &file_namespacepb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1150,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pack) GetPack() *blockpb.Pack {
@@ -1073,7 +1187,7 @@ type Fallback struct {
 
 func (x *Fallback) Reset() {
 	*x = Fallback{}
-	mi := &file_namespacepb_rows_proto_msgTypes[5]
+	mi := &file_namespacepb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1199,7 @@ func (x *Fallback) String() string {
 func (*Fallback) ProtoMessage() {}
 
 func (x *Fallback) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[5]
+	mi := &file_namespacepb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1212,7 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
 func (*Fallback) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fallback) GetPack() *blockpb.Pack {
@@ -1127,7 +1241,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_namespacepb_rows_proto_msgTypes[6]
+	mi := &file_namespacepb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1253,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[6]
+	mi := &file_namespacepb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1266,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Layout) GetPacks() uint64 {
@@ -1179,7 +1293,7 @@ type Contents struct {
 
 func (x *Contents) Reset() {
 	*x = Contents{}
-	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1305,7 @@ func (x *Contents) String() string {
 func (*Contents) ProtoMessage() {}
 
 func (x *Contents) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1318,7 @@ func (x *Contents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contents.ProtoReflect.Descriptor instead.
 func (*Contents) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Contents) GetBlocks() []*blockpb.Block {
@@ -1225,7 +1339,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_namespacepb_rows_proto_msgTypes[8]
+	mi := &file_namespacepb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1351,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[8]
+	mi := &file_namespacepb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1364,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *History) GetLoggedMs() uint64 {
@@ -1277,7 +1391,7 @@ type HistoryTime struct {
 
 func (x *HistoryTime) Reset() {
 	*x = HistoryTime{}
-	mi := &file_namespacepb_rows_proto_msgTypes[9]
+	mi := &file_namespacepb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1403,7 @@ func (x *HistoryTime) String() string {
 func (*HistoryTime) ProtoMessage() {}
 
 func (x *HistoryTime) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[9]
+	mi := &file_namespacepb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1416,7 @@ func (x *HistoryTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryTime.ProtoReflect.Descriptor instead.
 func (*HistoryTime) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HistoryTime) GetLoggedMs() uint64 {
@@ -1331,7 +1445,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_namespacepb_rows_proto_msgTypes[10]
+	mi := &file_namespacepb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1457,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[10]
+	mi := &file_namespacepb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1470,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Version) GetUnixMs() int64 {
@@ -1435,7 +1549,7 @@ type Changed struct {
 
 func (x *Changed) Reset() {
 	*x = Changed{}
-	mi := &file_namespacepb_rows_proto_msgTypes[11]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1561,7 @@ func (x *Changed) String() string {
 func (*Changed) ProtoMessage() {}
 
 func (x *Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[11]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1574,7 @@ func (x *Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changed.ProtoReflect.Descriptor instead.
 func (*Changed) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Changed) GetPath() string {
@@ -1518,7 +1632,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1644,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1657,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Snapshot) GetVersion() uint64 {
@@ -1589,7 +1703,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1715,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1728,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pin) GetCount() uint64 {
@@ -1650,7 +1764,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1776,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1789,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cleanup) GetFrom() []byte {
@@ -1701,7 +1815,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1827,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1840,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 type Lease struct {
@@ -1754,7 +1868,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1880,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1893,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1910,7 +2024,7 @@ type Transaction struct {
 	WaitsForTwins  bool   `protobuf:"varint,356,opt,name=waits_for_twins,json=waitsForTwins,proto3" json:"waits_for_twins,omitempty"`
 	// Set once a spill that watches its sources has one.
 	Sources *Sources `protobuf:"bytes,357,opt,name=sources,proto3" json:"sources,omitempty"`
-	// For the spill of a small commit. It asks the stores again if it comes to copy another file, as a rollback does.
+	// For a spill that copies from the newest version. It asks the stores again if it comes to copy another file, as a rollback does.
 	WatchesCopies bool `protobuf:"varint,491,opt,name=watches_copies,json=watchesCopies,proto3" json:"watches_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1918,7 +2032,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2044,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2057,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Transaction) GetRef() string {
@@ -2179,7 +2293,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2305,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2318,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2248,7 +2362,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2374,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2387,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Source) GetRef() string {
@@ -2305,16 +2419,18 @@ type Job struct {
 	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// A branch outlives a job that fails, and so must not be left with half of it. Its copy, move or restore is first
 	// planned to the end without writing anything. Once it has passed that trial, nothing stops it. So it is for any job that has a waiter.
-	OnTrial       bool    `protobuf:"varint,120,opt,name=on_trial,json=onTrial,proto3" json:"on_trial,omitempty"`
-	Passed        bool    `protobuf:"varint,121,opt,name=passed,proto3" json:"passed,omitempty"`
-	Waiter        *Waiter `protobuf:"bytes,195,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	OnTrial bool    `protobuf:"varint,120,opt,name=on_trial,json=onTrial,proto3" json:"on_trial,omitempty"`
+	Passed  bool    `protobuf:"varint,121,opt,name=passed,proto3" json:"passed,omitempty"`
+	Waiter  *Waiter `protobuf:"bytes,195,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	// As in a Commit. A branch's job fails its trial if it takes a later file.
+	CopiesHead    *uint64 `protobuf:"varint,518,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2442,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2455,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -2384,6 +2500,13 @@ func (x *Job) GetWaiter() *Waiter {
 	return nil
 }
 
+func (x *Job) GetCopiesHead() uint64 {
+	if x != nil && x.CopiesHead != nil {
+		return *x.CopiesHead
+	}
+	return 0
+}
+
 // Waiter is a client's write that is answered when its job ends.
 type Waiter struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2398,7 +2521,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2533,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2546,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -2476,7 +2599,7 @@ type Intent struct {
 	// leaves out an intent that yields to theirs. One that is implied puts back, for ours, what the base has under a claim.
 	Yields  bool `protobuf:"varint,9,opt,name=yields,proto3" json:"yields,omitempty"`
 	Implied bool `protobuf:"varint,10,opt,name=implied,proto3" json:"implied,omitempty"`
-	// The entry that wrote it, by which a listing of several pages knows what was written since its first.
+	// The entry that wrote it, by which a listing of several pages knows what was written since its first. A spill's has it if it came after the stores were asked.
 	Written uint64 `protobuf:"varint,120,opt,name=written,proto3" json:"written,omitempty"`
 	// Its file was moved here from a path of the base, so to leave it out would leave the file nowhere.
 	Moved         bool `protobuf:"varint,121,opt,name=moved,proto3" json:"moved,omitempty"`
@@ -2486,7 +2609,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2621,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2634,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Intent) GetFile() *File {
@@ -2616,7 +2739,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2751,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2764,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -2704,7 +2827,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2839,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2852,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -2857,7 +2980,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2992,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3005,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -2912,7 +3035,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3047,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3060,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -2977,7 +3100,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3112,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3125,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3030,7 +3153,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x83\x0f\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xb7\x0f\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -3096,7 +3219,13 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
 	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\x12&\n" +
-	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\"\xfe\x04\n" +
+	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\x122\n" +
+	"\afreezes\x18\x81\x04 \x03(\v2\x17.varve.namespace.FreezeR\afreezes\"k\n" +
+	"\x06Freeze\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1a\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12\x19\n" +
+	"\buntil_ms\x18\x04 \x01(\x04R\auntilMs\"\xf6\x05\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -3122,7 +3251,13 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"askedIndex\x12$\n" +
 	"\rvouched_index\x18\xa6\x01 \x01(\x04R\fvouchedIndex\x12\x1d\n" +
 	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x12$\n" +
-	"\rholding_index\x18\xda\x02 \x01(\x04R\fholdingIndex\"\xff\x01\n" +
+	"\rholding_index\x18\xda\x02 \x01(\x04R\fholdingIndex\x12\x1a\n" +
+	"\basked_ms\x18\x82\x04 \x01(\x04R\aaskedMs\x12\x18\n" +
+	"\atook_ms\x18\x83\x04 \x01(\x04R\x06tookMs\x12 \n" +
+	"\vwhole_index\x18\x84\x04 \x01(\x04R\n" +
+	"wholeIndex\x12\x1e\n" +
+	"\n" +
+	"late_since\x18\x85\x04 \x01(\x04R\tlateSince\"\xff\x01\n" +
 	"\x04File\x12\x14\n" +
 	"\x05birth\x18\x01 \x01(\x04R\x05birth\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12*\n" +
@@ -3250,14 +3385,17 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06Source\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\xb8\x01\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\xef\x01\n" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12\x19\n" +
 	"\bon_trial\x18x \x01(\bR\aonTrial\x12\x16\n" +
 	"\x06passed\x18y \x01(\bR\x06passed\x120\n" +
-	"\x06waiter\x18\xc3\x01 \x01(\v2\x17.varve.namespace.WaiterR\x06waiter\"\x93\x01\n" +
+	"\x06waiter\x18\xc3\x01 \x01(\v2\x17.varve.namespace.WaiterR\x06waiter\x12%\n" +
+	"\vcopies_head\x18\x86\x04 \x01(\x04H\x00R\n" +
+	"copiesHead\x88\x01\x01B\x0e\n" +
+	"\f_copies_head\"\x93\x01\n" +
 	"\x06Waiter\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +
 	"\x06change\x18\x02 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
@@ -3329,85 +3467,87 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
-	(*StagedCommit)(nil),          // 2: varve.namespace.StagedCommit
-	(*File)(nil),                  // 3: varve.namespace.File
-	(*Block)(nil),                 // 4: varve.namespace.Block
-	(*Pack)(nil),                  // 5: varve.namespace.Pack
-	(*Fallback)(nil),              // 6: varve.namespace.Fallback
-	(*Layout)(nil),                // 7: varve.namespace.Layout
-	(*Contents)(nil),              // 8: varve.namespace.Contents
-	(*History)(nil),               // 9: varve.namespace.History
-	(*HistoryTime)(nil),           // 10: varve.namespace.HistoryTime
-	(*Version)(nil),               // 11: varve.namespace.Version
-	(*Changed)(nil),               // 12: varve.namespace.Changed
-	(*Snapshot)(nil),              // 13: varve.namespace.Snapshot
-	(*Pin)(nil),                   // 14: varve.namespace.Pin
-	(*Cleanup)(nil),               // 15: varve.namespace.Cleanup
-	(*Mark)(nil),                  // 16: varve.namespace.Mark
-	(*Lease)(nil),                 // 17: varve.namespace.Lease
-	(*Transaction)(nil),           // 18: varve.namespace.Transaction
-	(*Sources)(nil),               // 19: varve.namespace.Sources
-	(*Source)(nil),                // 20: varve.namespace.Source
-	(*Job)(nil),                   // 21: varve.namespace.Job
-	(*Waiter)(nil),                // 22: varve.namespace.Waiter
-	(*Intent)(nil),                // 23: varve.namespace.Intent
-	(*Fate)(nil),                  // 24: varve.namespace.Fate
-	(*Store)(nil),                 // 25: varve.namespace.Store
-	(*Outcomes)(nil),              // 26: varve.namespace.Outcomes
-	(*Key)(nil),                   // 27: varve.namespace.Key
-	(*Attempt)(nil),               // 28: varve.namespace.Attempt
-	(*varvepb.Settings)(nil),      // 29: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 30: varve.block.PackId
-	(*blockpb.Block)(nil),         // 31: varve.block.Block
-	(*Object)(nil),                // 32: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 33: varve.block.Pack
-	(*varvepb.Error)(nil),         // 34: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 35: varve.v1.CommitOptions
-	(*Upload)(nil),                // 36: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 37: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 38: varve.v1.RequestId
-	(*Completion)(nil),            // 39: varve.namespace.Completion
+	(*Freeze)(nil),                // 2: varve.namespace.Freeze
+	(*StagedCommit)(nil),          // 3: varve.namespace.StagedCommit
+	(*File)(nil),                  // 4: varve.namespace.File
+	(*Block)(nil),                 // 5: varve.namespace.Block
+	(*Pack)(nil),                  // 6: varve.namespace.Pack
+	(*Fallback)(nil),              // 7: varve.namespace.Fallback
+	(*Layout)(nil),                // 8: varve.namespace.Layout
+	(*Contents)(nil),              // 9: varve.namespace.Contents
+	(*History)(nil),               // 10: varve.namespace.History
+	(*HistoryTime)(nil),           // 11: varve.namespace.HistoryTime
+	(*Version)(nil),               // 12: varve.namespace.Version
+	(*Changed)(nil),               // 13: varve.namespace.Changed
+	(*Snapshot)(nil),              // 14: varve.namespace.Snapshot
+	(*Pin)(nil),                   // 15: varve.namespace.Pin
+	(*Cleanup)(nil),               // 16: varve.namespace.Cleanup
+	(*Mark)(nil),                  // 17: varve.namespace.Mark
+	(*Lease)(nil),                 // 18: varve.namespace.Lease
+	(*Transaction)(nil),           // 19: varve.namespace.Transaction
+	(*Sources)(nil),               // 20: varve.namespace.Sources
+	(*Source)(nil),                // 21: varve.namespace.Source
+	(*Job)(nil),                   // 22: varve.namespace.Job
+	(*Waiter)(nil),                // 23: varve.namespace.Waiter
+	(*Intent)(nil),                // 24: varve.namespace.Intent
+	(*Fate)(nil),                  // 25: varve.namespace.Fate
+	(*Store)(nil),                 // 26: varve.namespace.Store
+	(*Outcomes)(nil),              // 27: varve.namespace.Outcomes
+	(*Key)(nil),                   // 28: varve.namespace.Key
+	(*Attempt)(nil),               // 29: varve.namespace.Attempt
+	(*varvepb.Settings)(nil),      // 30: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 31: varve.block.PackId
+	(*blockpb.Block)(nil),         // 32: varve.block.Block
+	(*Object)(nil),                // 33: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 34: varve.block.Pack
+	(*varvepb.Error)(nil),         // 35: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 36: varve.v1.CommitOptions
+	(*Upload)(nil),                // 37: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 38: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 39: varve.v1.RequestId
+	(*Completion)(nil),            // 40: varve.namespace.Completion
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	29, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
-	2,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
-	30, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	31, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
-	32, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
-	30, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	33, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	33, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	31, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
-	11, // 9: varve.namespace.History.versions:type_name -> varve.namespace.Version
-	12, // 10: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
-	11, // 11: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	18, // 12: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
-	0,  // 13: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	21, // 14: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	34, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	35, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	36, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	32, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	28, // 19: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	19, // 20: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	20, // 21: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	37, // 22: varve.namespace.Job.change:type_name -> varve.v1.Change
-	22, // 23: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	38, // 24: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	37, // 25: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	3,  // 26: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	34, // 27: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	39, // 28: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	28, // 29: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	30, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	3,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
+	2,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
+	31, // 3: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	32, // 4: varve.namespace.File.blocks:type_name -> varve.block.Block
+	33, // 5: varve.namespace.File.object:type_name -> varve.namespace.Object
+	31, // 6: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	34, // 7: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	34, // 8: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	32, // 9: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	12, // 10: varve.namespace.History.versions:type_name -> varve.namespace.Version
+	13, // 11: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
+	12, // 12: varve.namespace.Pin.version:type_name -> varve.namespace.Version
+	19, // 13: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	0,  // 14: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
+	22, // 15: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	35, // 16: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	36, // 17: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	37, // 18: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	33, // 19: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	29, // 20: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	20, // 21: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	21, // 22: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	38, // 23: varve.namespace.Job.change:type_name -> varve.v1.Change
+	23, // 24: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	39, // 25: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	38, // 26: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	4,  // 27: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	35, // 28: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	40, // 29: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	29, // 30: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -3416,14 +3556,15 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[22].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[21].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

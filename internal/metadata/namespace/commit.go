@@ -18,7 +18,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if commit.Unconfirmed.GetCode() == errs.Damaged {
 		s.heedsFallbacks = false // Their stores have been asked, and the rows never hear what a fallback loses.
 	}
-	if commit.Transaction != "" {
+	if s.thaw(id); commit.Transaction != "" {
 		return s.stage(commit, id)
 	}
 	var fingerprint []byte
@@ -42,8 +42,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	case len(p.edits) == 0 && !slices.ContainsFunc(commit.Changes, restores):
 		return failed(errNothingToCommit())
 	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead)):
+		s.freeze(commit, id, 0, sourcesOf(commit.Changes, readsNewest))
 		return refuseOvertaken()
-	case s.holdsUp(p.eachPath):
+	case s.holdsUp(p.eachPath) || !commit.Freezes && s.frozen(0, p.eachPath):
 		return failed(errHeldUp())
 	}
 	if refused := s.gateCommit(commit, 0); refused != nil {

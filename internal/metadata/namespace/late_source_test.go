@@ -1,10 +1,13 @@
 package namespace
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 func TestACopyIsOvertakenOnlyByAWriteToItsSource(t *testing.T) {
@@ -44,4 +47,124 @@ func TestTheSpillOfASmallMoveAsksAgainAndHoldsUpOnlyItsPaths(t *testing.T) {
 	s.vouch(again)
 	b.wantVersion(b.apply(s.commit), 5)
 	b.wantVersion(b.commit(put("a", "fourth")), 6)
+}
+
+func (b *rig) commitAs(id *varvepb.RequestId, commit *pb.Commit) *pb.Result {
+	return b.apply(&pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
+}
+
+func (b *rig) wantHeldUp(result *pb.Result) {
+	b.t.Helper()
+	if result.Error.GetCode() != errs.Overloaded || !result.Error.InProgress {
+		b.t.Fatalf("got %v for a write that would overtake it again", result)
+	}
+}
+
+func (b *rig) wantOvertaken(result *pb.Result) {
+	b.t.Helper()
+	if !result.Overtaken || result.Error.Settled {
+		b.t.Fatalf("got %v for a copy of a file that the stores were not asked about", result)
+	}
+}
+
+func TestAWriteThatIsOvertakenAgainFreezesItsSourceUntilItsNextAttemptOrForAWhile(t *testing.T) {
+	b, change := newRig(t), cp("a", "b", false)
+	b.lease = b.reserve(&pb.Reserve{LifeMs: 600_000, NeedBytes: 1 << 20}).Lease.Id
+	change.Change.GetCopy().FromRef = "~0"
+	attempt := func(id *varvepb.RequestId, head uint64, again bool) *pb.Result {
+		return b.commitAs(id, &pb.Commit{Changes: []*pb.Change{change}, CopiesHead: &head, Freezes: again})
+	}
+	id := b.newID()
+	b.commit(put("a", "first"))
+	b.wantOvertaken(attempt(id, 0, false))
+	b.wantVersion(b.commit(put("a", "second")), 2)
+	b.wantOvertaken(attempt(id, 1, true))
+	b.wantHeldUp(b.commit(put("a", "third")))
+	b.wantVersion(b.commit(put("aa", "elsewhere")), 3)
+	b.wantVersion(attempt(id, 2, true), 4)
+	b.wantVersion(b.commit(put("a", "third")), 5)
+
+	// This one's gateway dies.
+	b.wantOvertaken(attempt(b.newID(), 4, true))
+	b.wantHeldUp(b.commit(put("a", "fourth")))
+	b.nowMs += freezeMs
+	b.wantVersion(b.commit(put("a", "fourth")), 6)
+}
+
+func TestACopyWithinABranchIsOvertakenOnlyByAWriteToItsSourceThere(t *testing.T) {
+	b := newRig(t)
+	b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_LONG, Branch: "work"}}})
+	write := func(path string) *pb.Result {
+		return b.commitAs(b.newID(), &pb.Commit{Transaction: "work", Changes: []*pb.Change{put(path)}})
+	}
+	attempt := func(id *varvepb.RequestId, written uint64) *pb.Result {
+		return b.commitAs(id, &pb.Commit{Transaction: "work", Changes: []*pb.Change{cp("a", "b", true)}, CopiesWritten: &written, Freezes: true})
+	}
+	id, asked := b.newID(), b.machine.header.Applied
+	b.wantVersion(write("a"), 0)
+	b.wantOvertaken(attempt(id, asked))
+	asked = b.machine.header.Applied
+	b.wantHeldUp(write("a"))
+	b.wantVersion(write("elsewhere"), 0)
+	b.wantVersion(b.commit(put("a", "not on the branch")), 1)
+	b.wantVersion(attempt(id, asked), 0)
+	b.wantVersion(write("a"), 0)
+}
+
+// watchingCopy returns a copy of a folder that waits for its last question.
+func watchingCopy(t *testing.T) spilled {
+	b := newRig(t)
+	b.lease = b.reserve(&pb.Reserve{LifeMs: 600_000, NeedBytes: 1 << 20}).Lease.Id
+	b.commit(put("d/a", "first"), put("d/z", "first too"))
+	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 3_600_000, WatchesSources: true}}}).Outcome.Transaction
+	b.wantVersion(b.commitAs(b.newID(), &pb.Commit{Transaction: ref, Changes: []*pb.Change{wholeFolder(cp("d/", "e/", false))}, CopiesHead: new(uint64)}), 0)
+	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref, AskAgain: true, Unread: true}}}}
+	b.wantCode(b.apply(s.commit).Error, errs.Unknown)
+	s.vouch(s.question(true))
+	return s
+}
+
+// inQuestion returns a file of each pack that the stores are to be asked about.
+func (s spilled) inQuestion() string {
+	rows := s.db.View(s.group)
+	defer rows.Close()
+	q := Questions(rows)[0]
+	asked := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction, WrittenSince: q.LateSince}
+	return fmt.Sprint(s.ask(&pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}).References.Paths)
+}
+
+func TestALargeCopyAsksAboutItsLateFilesAloneAndHoldsUpNobodyWhileItGainsOnThem(t *testing.T) {
+	s := watchingCopy(t)
+	for i, tookMs := range []uint64{40_000, 10_000, 9000} {
+		answer := s.question(false)
+		s.wantVersion(s.rig.commit(put(fmt.Sprint("d/", i), fmt.Sprint("late ", i))), uint64(2+i))
+		s.nowMs += tookMs
+		if s.vouch(answer); s.machine.header.Head != uint64(2+i) {
+			t.Fatal("it has copied a file that the stores were not asked about")
+		}
+		if got := s.inQuestion(); !strings.HasSuffix(got, fmt.Sprint("e/", i, "]")) || strings.Count(got, " ") > 1 {
+			t.Fatalf("the stores are asked about %s", got)
+		}
+	}
+	last := s.question(false)
+	s.wantHeldUp(s.rig.commit(put("d/z", "later")))
+	s.vouch(last)
+	s.wantVersion(s.apply(s.commit), 5)
+}
+
+func TestANewLeaderAsksAboutAllOfALargeCopyAgain(t *testing.T) {
+	s := watchingCopy(t)
+	whole := s.question(false)
+	s.wantVersion(s.rig.commit(put("d/z", "later")), 2)
+	s.vouch(whole)
+	late := s.question(false)
+	vouch, _ := (&pb.Command{Op: &pb.Command_Vouch{Vouch: late}}).MarshalVT()
+	elected, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: s.nowMs, Clock: 7, Command: vouch}).MarshalVT()
+	s.applyEntry(elected)
+	if s.machine.header.Head != 2 {
+		t.Fatal("it was published on an answer that the last leader brought")
+	}
+	if got := s.inQuestion(); got != "[e/a e/z]" {
+		t.Fatalf("the stores are asked about %s", got)
+	}
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // A rollback names only the files that differ, and the stores read only those (rule 3). If another write overtakes it, it comes
 // to put back a file that nobody has read. So the log takes no answer of the stores' that is older than such a write.
 //
 // A file that comes late to a copy's source has been read or received for its own commit, but perhaps before the copy was asked for.
-// And a source such as ~1 slides to another old version with every commit.
+// So no write takes a file that is younger than its question. And a source such as ~1 slides to another old version with every commit.
 
 func refuseOvertaken() *pb.Result {
 	return &pb.Result{Overtaken: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
@@ -37,6 +38,12 @@ func (s step) hasSlid(commit *pb.Commit) bool {
 func MayMove(c *pb.Change) bool {
 	return sourceRef(c.Change) != "" && names.IsMoving(sourceRef(c.Change))
 }
+
+// CopiesInPlace reports whether a change is a copy or move whose source is the tree that it changes.
+func CopiesInPlace(c *pb.Change) bool { return c.Change.GetCopy() != nil && sourceRef(c.Change) == "" }
+
+// readsNewest reports whether other commits can change what a commit's change takes.
+func readsNewest(c *pb.Change) bool { return MayMove(c) || CopiesInPlace(c) }
 
 // hasMoved is for a write to a transaction. In entries up to format 3.10 that has a head only if it has a source that slides, so this adds nothing.
 func (s step) hasMoved(commit *pb.Commit) bool {
@@ -72,8 +79,41 @@ func (p *plan) restoresUnasked(head *uint64) bool {
 	return false
 }
 
-// copiesUnasked reports whether a plan copies a file that was made after a version, which is nil if any will do.
+// copiesUnasked reports whether a plan takes a file that was made after a version, which is nil if any will do.
 func (p *plan) copiesUnasked(head *uint64) bool { return head != nil && p.lastCopied > *head }
+
+// LastWritten is the last entry that may have given a branch a file.
+func LastWritten(lease *pb.Lease) uint64 {
+	return max(lease.GetId(), lease.GetTransaction().GetWritten())
+}
+
+// refuseLate is nil unless a write to a branch takes a file that is younger than its question, or must wait for one that did.
+// A transaction promises nothing until its commit, which asks for itself.
+func (s step) refuseLate(lease *pb.Lease, commit *pb.Commit, id *varvepb.RequestId, p *plan, jobs []*pb.Job) *pb.Result {
+	if !lease.Transaction.Branch || commit.Unconfirmed != nil {
+		return nil
+	}
+	// What a job takes of its branch cannot be seen in one entry, so any write there overtakes it.
+	asked := commit.GetCopiesWritten()
+	written := commit.CopiesWritten != nil && LastWritten(lease) > asked &&
+		(len(jobs) > 0 || lease.Id > asked || slices.ContainsFunc(p.ownCopied, func(path string) bool { return s.intentAt(lease.Id, path).GetWritten() > asked }))
+	switch {
+	case written && len(jobs) > 0:
+		s.freeze(commit, id, lease.Id, [][]byte{{}})
+	case written || p.copiesUnasked(commit.CopiesHead):
+		s.freeze(commit, id, lease.Id, sourcesOf(commit.Changes, CopiesInPlace))
+		s.freeze(commit, id, 0, sourcesOf(commit.Changes, MayMove))
+	case !commit.Freezes && (s.frozen(lease.Id, p.eachPath) || len(jobs) > 0 && s.hasFreeze(lease.Id)):
+		return failed(errHeldUp())
+	default:
+		return nil
+	}
+	return refuseOvertaken()
+}
+
+func errSourceWritten(change *varvepb.Change) error {
+	return errs.New(errs.Unavailable, "other commits have written to %q while the stores checked it; nothing was applied. Name the version", sourcePath(change))
+}
 
 // Stamp differs after any write to a client's transaction that is not at work on a job.
 func Stamp(lease *pb.Lease) []byte {

@@ -40,8 +40,10 @@ type plan struct {
 	edits map[string]*edit
 	// changeID is that of the change being planned.
 	changeID []byte
-	// lastCopied is the version that made the youngest file that it copies.
+	// lastCopied is the version that made the youngest file that it copies or puts back.
 	lastCopied uint64
+	// ownCopied are the paths from which it copies files that its transaction has written.
+	ownCopied []string
 
 	started, room, promised int
 	// bytes is about what the edits will write.
@@ -238,7 +240,6 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 	if err := p.reuse(path, to, file, change.IfVersion); err != nil {
 		return err
 	}
-	p.lastCopied = max(p.lastCopied, file.Birth)
 	p.edits[to].moved = change.GetCopy().Move && p.movesFromBase(path, file)
 	return nil
 }
@@ -249,6 +250,9 @@ func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
 		err := p.errLost(file, "%q", from)
 		err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
 		return err
+	}
+	if p.lastCopied = max(p.lastCopied, publicVersion(file)); file.Birth == unborn {
+		p.ownCopied = append(p.ownCopied, from)
 	}
 	copied := &pb.File{Size: file.Size, Blocks: file.Blocks, ContentType: file.ContentType, Metadata: file.Metadata, Object: file.Object}
 	return p.write(to, copied, ifVersion, file.Birth == unborn)

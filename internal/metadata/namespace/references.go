@@ -86,7 +86,7 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 			page.Jobs = append(page.Jobs, &pb.Change{Change: job.Change})
 		}
 	default:
-		page.addIntents(lease.Id)
+		page.addIntents(lease.Id, asked.WrittenSince)
 	}
 	return page.References
 }
@@ -174,12 +174,15 @@ func (p *referencePage) addVersions(c *pb.Change) {
 	}
 }
 
-func (p *referencePage) addIntents(lease uint64) {
+func (p *referencePage) addIntents(lease, writtenSince uint64) {
 	intents := p.rows.Scan(numberTextKey(tableIntents, lease, p.from), numberKey(tableIntents, lease+1))
 	defer intents.Close()
 	for ; intents.Valid(); intents.Next() {
 		intent := &pb.Intent{}
-		if intents.Read(intent); !p.add(pathOf(intents, numberedBytes, 0), intent.File) {
+		if intents.Read(intent); intent.Written < writtenSince {
+			intent.File = nil
+		}
+		if !p.add(pathOf(intents, numberedBytes, 0), intent.File) {
 			return
 		}
 	}

@@ -82,12 +82,17 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return failed(err)
 	}
 	if err == nil && t.Failure == nil {
+		if refused := s.refuseLate(lease, commit, id, p, jobs); refused != nil {
+			return refused
+		}
 		if refused := s.gateCommit(commit, lease.Id); refused != nil {
 			return refused
 		}
 		s.enterCommit(commit)
 		s.hold(lease, commit)
-		s.addJobs(lease, jobs)
+		if s.addJobs(lease, jobs); t.Branch && len(jobs) > 0 {
+			jobs[0].CopiesHead = commit.CopiesHead
+		}
 		if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && commit.Awaited {
 			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, DatedRef: commit.Changes[0].DatedRef, Call: call.name})
 		}
@@ -294,6 +299,9 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 	for _, path := range p.paths() {
 		e, old := p.edits[path], s.intentAt(lease.Id, path)
 		intent := &pb.Intent{File: e.after, IfVersion: e.ifVersion, Uploaded: e.uploaded, ChangeId: e.changeID}
+		if l := s.header.StagedCommit; t.WatchesCopies && l.GetLease() == lease.Id && l.AskedIndex != 0 {
+			intent.Written = s.index
+		}
 		switch {
 		case t.Kind == pb.Transaction_KIND_LONG:
 			s.release(old.GetFile())
@@ -385,6 +393,8 @@ func (s step) workOnce() {
 		err = p.add(&pb.Change{Change: job.Change, Id: job.Id}, job.From)
 	}
 	switch {
+	case trial && p.copiesUnasked(job.CopiesHead):
+		t.Jobs, err = t.Jobs[1:], errSourceWritten(job.Change)
 	case errors.Is(err, errPlanFull):
 		if job.From, err = p.rest, nil; len(p.edits) > 0 {
 			excuseAbsence(job.Change)

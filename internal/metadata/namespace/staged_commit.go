@@ -112,7 +112,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 	} else if !done || unread || s.meetsTooMuch(s.intendedPaths(lease.Id)) {
 		return nil
 	}
-	if s.holdsUp(s.intendedPaths(lease.Id)) {
+	if s.holdsUp(s.intendedPaths(lease.Id)) || s.frozen(0, s.intendedPaths(lease.Id)) {
 		if t.Kind == pb.Transaction_KIND_SPILL {
 			return nil // It serves one attempt, and so waits its turn.
 		}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -13,6 +14,8 @@ import (
 // The first is for a commit that is unread: are all its bytes sound? That may take hours, so it comes before the commit's turn,
 // and holds up nobody. The second follows the turn and the check: are they still there?
 
+const shortQuestionMs = 1000
+
 // Question is what a waiting commit needs to hear from the stores.
 type Question struct {
 	Lease, AskedIndex uint64
@@ -21,6 +24,8 @@ type Question struct {
 	Unread, Ours bool
 	// Restores, in the second, says that it may have come to put back or copy more files since the first, as others overwrote them.
 	Restores bool
+	// LateSince, unless 0, says that it has been overtaken, and asks only about the intents written since that entry.
+	LateSince uint64
 }
 
 // Questions returns those that are open.
@@ -39,7 +44,7 @@ func Questions(rows *tables.Reader) (open []Question) {
 		case t.GetUnreadIndex() != 0 && len(t.Jobs) == 0:
 			open = append(open, Question{Lease: id, AskedIndex: t.UnreadIndex, Transaction: t.Ref, Unread: true, Ours: t.OnConflict == "ours"})
 		case l.GetLease() == id && awaitsVouch(l):
-			open = append(open, Question{Lease: id, AskedIndex: l.AskedIndex, Transaction: t.GetRef(), Restores: t.GetRestores() || t.GetWatchesCopies()})
+			open = append(open, Question{Lease: id, AskedIndex: l.AskedIndex, Transaction: t.GetRef(), Restores: t.GetRestores() || t.GetWatchesCopies(), LateSince: l.LateSince})
 		}
 	}
 	return open
@@ -77,16 +82,31 @@ func (s step) prejudgeUnread() {
 // vouchedFor reports whether a commit that has been checked may be published, and else puts the second question. An answer
 // need not be followed at once by the last entry, so it holds only as long as the leader that brought it.
 func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
-	if !t.AskAgain || l.VouchedIndex > s.header.OtherClockIndex && !l.Overtaken {
+	answered := l.VouchedIndex != 0 && cmp.Or(l.WholeIndex, l.VouchedIndex) > s.header.OtherClockIndex
+	if !t.AskAgain || answered && !l.Overtaken {
 		return true
 	}
 	if !awaitsVouch(l) {
-		if l.Overtaken && l.VouchedIndex > s.header.OtherClockIndex {
+		gains := t.WatchesCopies && s.narrowQuestion(l, answered)
+		if answered && !gains {
 			l.HoldingIndex = s.index
 		}
 		l.AskedIndex, l.VouchedIndex, l.Overtaken = s.index, 0, false
 	}
 	return false
+}
+
+// narrowQuestion leaves out of the next question what has been answered. It reports whether the questions are long and getting shorter,
+// so that it is too early to hold up writers for one.
+func (s step) narrowQuestion(l *pb.StagedCommit, answered bool) (gains bool) {
+	tookMs := s.header.LoggedMs - l.AskedMs
+	if l.AskedMs = s.header.LoggedMs; !answered {
+		l.WholeIndex, l.LateSince, l.TookMs = 0, 0, 0
+		return false
+	}
+	gains = tookMs > shortQuestionMs && (l.LateSince == 0 || tookMs < l.TookMs/2)
+	l.WholeIndex, l.LateSince, l.TookMs = cmp.Or(l.WholeIndex, l.VouchedIndex), l.AskedIndex, tookMs
+	return gains
 }
 
 func (s step) vouch(v *pb.Vouch) *pb.Result {

@@ -117,6 +117,10 @@ func (l *Leader) answer(ctx context.Context, q meta.Question) {
 func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q meta.Question) (vouch *pb.Vouch, err error) {
 	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
 	intents, began := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction}, time.Now()
+	if intents.WrittenSince = q.LateSince; q.LateSince != 0 {
+		vouch.Unconfirmed, err = l.asker.Sound(ctx, ns, intents)
+		return vouch, err
+	}
 	read := l.lastRead(q)
 	if q.Unread || read == nil {
 		read = map[packKey]bool{}
