@@ -138,6 +138,7 @@ func (p *Publish) askAboutSources(piece *pb.Commit, r *request, deadline time.Ti
 		p.asked.copiesHead = &head
 	}
 	sources, asked := p.couldName(piece.Changes)
+	sources.Of, sources.Transaction = pb.ListReferences_OF_ALL, p.to.Transaction // No first question has this name.
 	var err error
 	switch {
 	case len(asked.Changes) == 0:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -20,7 +19,8 @@ const (
 )
 
 // readings are the stores' read-backs for large writes to branches and transactions, which cannot wait in the log as commits do. Their clients
-// are told to ask again, and a reading goes on meanwhile. It is known by what it reads, since it may outlast a request's ID.
+// are told to ask again, and a reading goes on meanwhile. It serves one request, since it is older than any later one. But it may outlast
+// that request's ID, and is then left to the next that reads the same.
 type readings struct {
 	mu   sync.Mutex
 	open map[readingKey]*reading
@@ -29,6 +29,8 @@ type readings struct {
 type readingKey struct {
 	namespace  uint64
 	references [sha256.Size]byte
+	// nonce is empty once it has been left.
+	nonce string
 }
 
 type reading struct {
@@ -45,15 +47,19 @@ type reading struct {
 }
 
 // joinReading begins one if there is none.
-func (g *Gateway) joinReading(ns *clusterpb.Namespace, name, asked *pb.ListReferences, at moment) (*reading, error) {
+func (g *Gateway) joinReading(request *request, name, asked *pb.ListReferences, at moment) (*reading, error) {
 	encoded, err := name.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	all, key := &g.readings, readingKey{ns.Id, sha256.Sum256(encoded)}
+	all, key := &g.readings, readingKey{request.ns.Id, sha256.Sum256(encoded), string(request.id.Nonce)}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if r := all.open[key]; r != nil {
+		return r, nil
+	}
+	if r := all.open[readingKey{key.namespace, key.references, ""}]; r != nil {
+		all.rename(r, key.nonce)
 		return r, nil
 	}
 	if len(all.open) == maxReadings {
@@ -64,11 +70,29 @@ func (g *Gateway) joinReading(ns *clusterpb.Namespace, name, asked *pb.ListRefer
 	r.expiry, all.open[key] = time.AfterFunc(readingLife, func() { all.end(r) }), r
 	go func() {
 		defer close(r.done)
-		if r.unconfirmed, r.err = g.asker.Sound(ctx, ns, asked); ctx.Err() != nil {
+		if r.unconfirmed, r.err = g.asker.Sound(ctx, request.ns, asked); ctx.Err() != nil {
 			r.err = errs.New(errs.Unavailable, "the stores' check of its bytes was given up; nothing was applied")
 		}
 	}()
 	return r, nil
+}
+
+// rename needs the lock. It does nothing if the reading has ended, or another has that name.
+func (all *readings) rename(r *reading, nonce string) {
+	if key := (readingKey{r.key.namespace, r.key.references, nonce}); all.open[r.key] == r && all.open[key] == nil {
+		delete(all.open, r.key)
+		r.key, all.open[key] = key, r
+	}
+}
+
+// leaveReadings is for a client whose next attempt will have another ID.
+func (p *Publish) leaveReadings() {
+	all := &p.g.readings
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, r := range p.readings {
+		all.rename(r, "")
+	}
 }
 
 func (all *readings) end(r *reading) {
@@ -81,7 +105,7 @@ func (all *readings) end(r *reading) {
 
 // awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
 func (p *Publish) awaitReading(r *request, name, asked *pb.ListReferences) error {
-	reading, err := p.g.joinReading(p.ns, name, asked, p.asked)
+	reading, err := p.g.joinReading(r, name, asked, p.asked)
 	if err != nil {
 		return err
 	}
@@ -96,6 +120,9 @@ func (p *Publish) awaitReading(r *request, name, asked *pb.ListReferences) error
 			p.grounds.join(grounds{[]*pb.ListReferences{asked}, reading.began})
 			return errs.Copy(reading.err)
 		case <-p.ctx.Done():
+			if !r.askable {
+				p.leaveReadings()
+			}
 			p.readings = nil // Its client may only have lost patience.
 		case <-time.After(p.g.readingPatience):
 			if !r.askable || p.upload != nil && p.upload.began {
@@ -113,5 +140,8 @@ func (p *Publish) errStillReading(r *request) error {
 	}
 	again := errs.New(errs.Overloaded, "the stores are still checking the bytes that it names, so this request did nothing; ask again")
 	again.InProgress, again.StaleRequest = true, r.id.BirthMs+oldRequestMs < clock.mint().BirthMs
+	if again.StaleRequest {
+		p.leaveReadings()
+	}
 	return again
 }
