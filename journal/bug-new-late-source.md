@@ -35,12 +35,54 @@ A namespace's spills go one at a time, so copies and moves of files that are wri
 The file's writers made 14% to 48% fewer commits. Large commits share that queue, and with 256 in it the next is `overloaded`, which a plain HTTP caller must try again.
 None failed through the Go client, with up to 1,200 copiers, nor with the leader or a gateway killed or paused. A copy from a numbered version is not overtaken, and S3's copies are as fast as they were.
 
+## The rest
+
+**How it showed.** A large copy or move, a commit from `~N` or a date, and the second attempt of a write to a branch still took a late file on its own commit's reading. That was the known issue `late-source`.
+Two siblings did the like: a copy or move within a branch, and a large write to a branch that joined the reading for another request.
+
+Found by: the author of the fix above, and the two siblings by the author of this one.
+
+**Fix.** One rule: *no write takes a file that is younger than its own question.* The log checks that. The rest only sees to it that such a write ends.
+
+| What | How the log knows | What follows |
+| --- | --- | --- |
+| A large copy or move | Every spill now watches its copies. | The leader asks about the late files alone. Writers wait only once a question has taken under a second, or is no longer half as long as the last. |
+| A small commit from a ref that moves, or a write to a branch from one | Each attempt brings the head from before its question. | It asks again. From the second time on the log freezes its source until its next attempt, for at most 3 s (`namespace/freezes.go`). |
+| Such a write to a branch that is too large for one entry | Its job's trial goes by that head. | `unavailable`, with nothing applied. |
+| A copy or move within a branch | It brings the last entry that wrote a file there. | It asks again, and freezes likewise. If it is large, any write to the branch overtakes it, and the stores read what the branch has been given since. |
+| A write to a transaction | It need not. That promises nothing until its commit, which has all read. | |
+
+After 8 more questions a write is `unavailable`, and settled. A gateway's reading is now known by its request as well.
+
+A first try let every overtaken write pass a freeze. Then 32 copies of a file onto itself overtook each other, most were refused, and between them they kept its other writers out altogether.
+Now only a write that has a freeze passes, and one that waits gets none.
+
+**Tests.** In `internal/gateway`, these failed first: `TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit`, which was the expected failure, `TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit`,
+`TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierCommit`, `TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite` and `TestALargeWriteToABranchIsNotAcknowledgedOnAnotherRequestsReading`.
+`TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail` guards against starving. The log's side is in `late_source_test.go` in `namespace`. The seeded model draws the large copy's questions, and no freezes.
+
+**Cost.** New fields, which entries up to format 3.10 lack: `copies_written` and `freezes` in a `Commit`, `written_since` in a `ListReferences`, `freezes` in the header, `copies_head` in a `Job`, and four in a `StagedCommit`.
+
+- A copy from `~0` or a date takes one more query, and a copy within a branch one more entry.
+- The writers of a large copy's source may wait for one question about its late files, which looks through all its intents. A hung disk can stretch that to 5 minutes. Its first answers age meanwhile.
+- A large write to a branch from a ref that moves may never succeed while its source is written to. That joins [`large-from-a-moving-ref`](bug-new-large-counts-back-early.md#still-open).
+- A large copy within a branch is `unavailable` while the stores need over 15 s to catch up with the branch's writers, or if any file that those have just written is damaged.
+- Writers wait for freezes. Here four write one file without pause, on three crowded cores, in one run of 4 s each. No write and no copy failed.
+
+| Copies | Copiers | Copies made | Writes made | Longest wait of a writer |
+| --- | --- | --- | --- | --- |
+| from `~0` | 2, 32 | 397, 4,493 | 1,426, 1,174 | 0.1 s, 0.1 s |
+| from `~1` | 2, 32 | 1,007, 6,280 | 1,219, 405 | 0.2 s, 1.9 s |
+| from `~0` to a branch | 2, 32 | 1,237, 7,153 | 1,300, 692 | 0.2 s, 0.5 s |
+| within a branch | 2, 32 | 2,437, 7,265 | 1,636, 721 | 0.1 s, 0.7 s |
+| from `~0` onto the file itself | 2, 32 | 495, 938 | 1,407, 483 | 0.1 s, 1.4 s |
+
+Nothing keeps waiting writes in order, and in the last of those one copy waited for the whole run.
+
 ## Still open
 
-`late-source`. It takes a commit that has itself been acknowledged on lost bytes. `TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit` shows the first of these, which still take a late file on its own commit's reading. The others are known from reading.
+`left-reading`. A reading for a large write to a branch may outlast its request's ID, or its client may have none and hang up. It is then kept for 15 s, for the next write of the same changes to that branch.
+If that is another client's, it relies on a reading from before it was asked for. `TestALargeWriteToABranchIsNotAcknowledgedOnAReadingThatAnotherClientHasLeft` shows it.
 
-| What | Why the same rule does not serve | Left to try |
-| --- | --- | --- |
-| A small commit that reads `~0` or a date, with any copy from the newest version beside it | A spill is refused whenever such a ref moves to other files, so a copy of a hot file would never end. | Plan a spill's `~0` as the newest version, but keep its fingerprint. |
-| The second attempt of a write to a branch or transaction, or of a commit from `~N` | Nothing holds the source's writers, and to ask until nothing has come never ends in a busy folder. | Let a lease hold them for one question. |
-| A copy or move with too many bytes or files for one question | Its last question may take minutes, and its folder's writers must not fail (P98). | Have the log list the late paths, and ask about those alone while writers wait. |
+Without an ID that write cannot be told from the first client's retry, and to begin again would let no reading end that outlasts a client's patience. A client that has IDs comes back within moments unless it dies.
+It could be told the reading's name, and bring that under its next ID. That needs both libraries changed, and was not tried.

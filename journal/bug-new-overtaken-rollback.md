@@ -4,7 +4,7 @@
 The rollback so came to put the old one back. That had rotted unseen, and the rollback was acknowledged. A merge with `ours`, of a transaction that has rolled back, comes to name files in the same way.
 
 **Cause.** The stores read what a commit names when it is asked for ([bug 5](bug-05-copies-of-lost-bytes.md#rot-all-of-it)), and a rollback names only what differs. Its last question read no more than the first 64 MiB.
-A copy or move whose source is replaced is [nearly safe](bug-new-late-source.md), since the late file has been read or received for its own commit. So is a revert, which copies from a numbered version.
+A copy or move whose source is replaced was [a bug of its own](bug-new-late-source.md). A revert is safe, since it copies from a numbered version.
 
 **Fix.** The leader remembers which packs it has had read for a commit. In the last question about one that restores, it has the others read (`upkeep/confirm`).
 

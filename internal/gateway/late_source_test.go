@@ -288,10 +288,37 @@ func TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail(t *tes
 					}
 				})
 			}
-			for range 3 {
-				r.mustChange(c.to, copyOfFolder("d/", c.ref, "e/"))
+			// A client starts over, should a crowded machine make its freezes lapse.
+			for made, refused := 0, 0; made < 3; {
+				if err := r.change(c.to, copyOfFolder("d/", c.ref, "e/")); err == nil {
+					made++
+				} else if refused++; refused > 3 || !errs.Is(err, errs.Unavailable) {
+					t.Fatal(err)
+				}
 			}
 		})
+	}
+}
+
+// Large commits wait for no freeze.
+func TestAWriteThatIsOvertakenEveryTimeIsRefusedWithNothingApplied(t *testing.T) {
+	t.Parallel()
+	r, overtakings := newCopiesRig(t), 0
+	r.put(Destination{}, "d/z", random(100))
+	r.askedAgain = func() {
+		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
+		must(t, err)
+		defer p.Close()
+		must(t, p.Add(copyOf("d/z", "d/z", false), nil))
+		must(t, p.spillPiece())
+		must(t, p.Add(putOf("note"), Whole{bytes.NewReader(nil)}))
+		_, err = p.Commit(nil)
+		must(t, err)
+		overtakings++
+	}
+	err := r.overtake("", copyOfFolder("d/", "~0", "e/"), r.askedAgain)
+	if !errs.Is(err, errs.Unavailable) || !errs.From(err, "").Settled || r.describe().Head != uint64(1+overtakings) {
+		t.Fatalf("got %v and version %d, after %d other commits", err, r.describe().Head, overtakings)
 	}
 }
 

@@ -18,8 +18,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if commit.Unconfirmed.GetCode() == errs.Damaged {
 		s.heedsFallbacks = false // Their stores have been asked, and the rows never hear what a fallback loses.
 	}
-	if s.thaw(id); commit.Transaction != "" {
-		return s.stage(commit, id)
+	froze := s.thaw(id)
+	if commit.Transaction != "" {
+		return s.stage(commit, id, froze)
 	}
 	var fingerprint []byte
 	if commit.Options.GetIdempotencyKey() != "" || len(commit.Call) > 0 {
@@ -41,10 +42,12 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return failed(err)
 	case len(p.edits) == 0 && !slices.ContainsFunc(commit.Changes, restores):
 		return failed(errNothingToCommit())
+	case !froze && s.frozen(0, p.eachPath):
+		return failed(errHeldUp())
 	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead)):
 		s.freeze(commit, id, 0, sourcesOf(commit.Changes, readsNewest))
 		return refuseOvertaken()
-	case s.holdsUp(p.eachPath) || !commit.Freezes && s.frozen(0, p.eachPath):
+	case s.holdsUp(p.eachPath):
 		return failed(errHeldUp())
 	}
 	if refused := s.gateCommit(commit, 0); refused != nil {

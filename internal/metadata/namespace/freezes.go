@@ -10,8 +10,8 @@ import (
 )
 
 // A write that cannot be spilled, and whose source is written without pause, would be overtaken for ever. So the second time it
-// freezes its sources: their writers wait until its next attempt, or for a few seconds. No answer's truth depends on that. Large commits,
-// and writes that have themselves been overtaken, do not wait, so two never wait for each other.
+// freezes its sources: their writers wait until its next attempt, or for a few seconds. No answer's truth depends on that. Large commits
+// do not wait, nor does a write that has a freeze of its own, so two never wait for each other. One that waits gets none.
 
 const (
 	freezeMs   = 3000
@@ -34,11 +34,14 @@ func (s step) freeze(commit *pb.Commit, id *varvepb.RequestId, lease uint64, pre
 	}
 }
 
-// thaw ends a request's freezes, and those whose time is up.
-func (s step) thaw(id *varvepb.RequestId) {
+// thaw ends a request's freezes, and those whose time is up. It reports whether the request had one.
+func (s step) thaw(id *varvepb.RequestId) (froze bool) {
 	s.header.Freezes = slices.DeleteFunc(s.header.Freezes, func(f *pb.Freeze) bool {
-		return f.UntilMs <= s.header.LoggedMs || bytes.Equal(f.Nonce, id.GetNonce())
+		own := bytes.Equal(f.Nonce, id.GetNonce())
+		froze = froze || own
+		return own || f.UntilMs <= s.header.LoggedMs
 	})
+	return froze
 }
 
 func (s step) freezes(f *pb.Freeze, lease uint64) bool {

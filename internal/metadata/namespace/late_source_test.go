@@ -168,3 +168,18 @@ func TestANewLeaderAsksAboutAllOfALargeCopyAgain(t *testing.T) {
 		t.Fatalf("the stores are asked about %s", got)
 	}
 }
+
+// Else copies onto their own source would overtake each other, and between them keep it frozen for ever.
+func TestAWriteThatWaitsForAFreezeGetsNoneOfItsOwn(t *testing.T) {
+	b, change := newRig(t), cp("a", "a", false)
+	change.Change.GetCopy().FromRef = "~0"
+	attempt := func(id *varvepb.RequestId, head uint64) *pb.Result {
+		return b.commitAs(id, &pb.Commit{Changes: []*pb.Change{change}, CopiesHead: &head, Freezes: true})
+	}
+	first, second := b.newID(), b.newID()
+	b.commit(put("a", "first"))
+	b.wantOvertaken(attempt(first, 0))
+	b.wantHeldUp(attempt(second, 0))
+	b.wantVersion(attempt(first, 1), 2)
+	b.wantVersion(b.commit(put("a", "second")), 3)
+}

@@ -87,7 +87,7 @@ func LastWritten(lease *pb.Lease) uint64 {
 	return max(lease.GetId(), lease.GetTransaction().GetWritten())
 }
 
-// refuseLate is nil unless a write to a branch takes a file that is younger than its question, or must wait for one that did.
+// refuseLate is nil unless a write to a branch takes a file that is younger than its question.
 // A transaction promises nothing until its commit, which asks for itself.
 func (s step) refuseLate(lease *pb.Lease, commit *pb.Commit, id *varvepb.RequestId, p *plan, jobs []*pb.Job) *pb.Result {
 	if !lease.Transaction.Branch || commit.Unconfirmed != nil {
@@ -103,8 +103,6 @@ func (s step) refuseLate(lease *pb.Lease, commit *pb.Commit, id *varvepb.Request
 	case written || p.copiesUnasked(commit.CopiesHead):
 		s.freeze(commit, id, lease.Id, sourcesOf(commit.Changes, CopiesInPlace))
 		s.freeze(commit, id, 0, sourcesOf(commit.Changes, MayMove))
-	case !commit.Freezes && (s.frozen(lease.Id, p.eachPath) || len(jobs) > 0 && s.hasFreeze(lease.Id)):
-		return failed(errHeldUp())
 	default:
 		return nil
 	}

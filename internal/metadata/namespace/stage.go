@@ -21,7 +21,7 @@ const (
 )
 
 // stage writes to a transaction: its packs enter the state, and its changes become intents, or else jobs.
-func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
+func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Result {
 	var fingerprint []byte
 	if len(commit.Call) > 0 {
 		fingerprint = addChanges(nil, commit.Changes)
@@ -82,6 +82,9 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return failed(err)
 	}
 	if err == nil && t.Failure == nil {
+		if !froze && (s.frozen(lease.Id, p.eachPath) || len(jobs) > 0 && s.hasFreeze(lease.Id)) {
+			return failed(errHeldUp())
+		}
 		if refused := s.refuseLate(lease, commit, id, p, jobs); refused != nil {
 			return refused
 		}
