@@ -43,4 +43,4 @@ Such a commit reads a row or a few for each version that overtakes it, and may b
 To hold only the source's writers is not enough: commits elsewhere still slide `~N` over the changes that the last N versions have made there.
 The same befalls a quiet source if so few versions are kept that they expire meanwhile (`TestALargeCommitFromAQuietFolderEndsThoughFewVersionsAreKept`).
 To plan those paths again, and have the stores read the old files that this brings in, was not tried. `TestALargeCommitFromARelativeRefEndsInABusyFolder` shows it.
-A large write to a branch from such a ref is [refused too](bug-new-late-source.md#the-rest), if it would take a file that came after its question.
+A large write to a branch from such a ref [asks again](bug-new-late-source.md#the-rest), and is refused only if it cannot catch up.

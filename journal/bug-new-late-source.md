@@ -48,7 +48,7 @@ Found by: the author of the fix above, and the two siblings by the author of thi
 | --- | --- | --- |
 | A large copy or move | Every spill now watches its copies. | The leader asks about the late files alone. Writers wait only once a question has taken under a second, or is no longer half as long as the last. |
 | A small commit from a ref that moves, or a write to a branch from one | Each attempt brings the head from before its question. | It asks again. From the second time on the log freezes its source until its next attempt, for at most 3 s (`namespace/freezes.go`). |
-| Such a write to a branch that is too large for one entry | Its job's trial goes by that head. | `unavailable`, with nothing applied. |
+| Such a write to a branch that is too large for one entry | It looks at a piece of the versions since that head, and its job's trial at every file. | It asks about the late files alone, and freezes likewise. If only the trial finds one it is `unavailable`, with nothing applied. |
 | A copy or move within a branch | It brings the last entry that wrote a file there. | It asks again, and freezes likewise. If it is large, any write to the branch overtakes it, and the stores read what the branch has been given since. |
 | A write to a transaction | It need not. That promises nothing until its commit, which has all read. | |
 
@@ -61,12 +61,12 @@ Now only a write that has a freeze passes, and one that waits gets none.
 `TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierCommit`, `TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite` and `TestALargeWriteToABranchIsNotAcknowledgedOnAnotherRequestsReading`.
 `TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail` guards against starving. The log's side is in `late_source_test.go` in `namespace`. The seeded model draws the large copy's questions, and no freezes.
 
-**Cost.** New fields, which entries up to format 3.10 lack: `copies_written` and `freezes` in a `Commit`, `written_since` in a `ListReferences`, `freezes` in the header, `copies_head` in a `Job`, and four in a `StagedCommit`.
+**Cost.** New fields, which entries up to format 3.10 lack: `copies_written` and `freezes` in a `Commit`, `written_since` and `born_since` in a `ListReferences`, `freezes` in the header, `copies_head` in a `Job`, and four in a `StagedCommit`.
 
 - A copy from `~0` or a date takes one more query, and a copy within a branch one more entry.
 - The writers of a large copy's source may wait for one question about its late files, which looks through all its intents. A hung disk can stretch that to 5 minutes. Its first answers age meanwhile.
-- A large write to a branch from a ref that moves may never succeed while its source is written to. That joins [`large-from-a-moving-ref`](bug-new-large-counts-back-early.md#still-open).
-- A large copy within a branch is `unavailable` while the stores need over 15 s to catch up with the branch's writers, or if any file that those have just written is damaged.
+- A large write to a branch is `unavailable` while its source's writers cannot be caught up with in 15 s, or a question about their files outlasts every freeze. So it is if one of those files is damaged.
+  That joins [`large-from-a-moving-ref`](bug-new-large-counts-back-early.md#still-open).
 - Writers wait for freezes. Here four write one file without pause, on three crowded cores, in one run of 4 s each. No write and no copy failed.
 
 | Copies | Copiers | Copies made | Writes made | Longest wait of a writer |

@@ -207,11 +207,7 @@ func TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierCommi
 				first := r.vouched("", copyOf("old", "d/z", false))
 				rot()
 				r.askedAgain = sync.OnceFunc(func() { must(r.t, first()); other() })
-				err := r.overtake(c.branch, copyOfFolder("d/", c.ref, "e/"), other)
-				if c.large && errs.Is(err, errs.Unavailable) {
-					err = r.change(c.branch, copyOfFolder("d/", c.ref, "e/")) // As its client would.
-				}
-				return r.merged(c.branch, err)
+				return r.merged(c.branch, r.overtake(c.branch, copyOfFolder("d/", c.ref, "e/"), other))
 			})
 		})
 	}
@@ -263,7 +259,7 @@ func TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail(t *tes
 		large            bool
 	}{
 		"~0": {"", "", "~0", false}, "~1": {"", "", "~1", false}, "to a branch": {"", "branch", "~0", false},
-		"within a branch": {"branch", "branch", "", false}, "large within a branch": {"branch", "branch", "", true},
+		"large to a branch": {"", "branch", "~0", true}, "within a branch": {"branch", "branch", "", false}, "large within a branch": {"branch", "branch", "", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

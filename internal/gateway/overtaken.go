@@ -144,8 +144,9 @@ func (p *Publish) askAboutSources(piece *pb.Commit, r *request, deadline time.Ti
 	case len(asked.Changes) == 0:
 	case deadline.IsZero():
 		_, err = p.confirmAs(r, sources, asked, true)
-	default:
-		err = p.confirmBy(deadline, asked, asked)
+	case piece.CopiesHead != nil:
+		late := &pb.ListReferences{Changes: asked.Changes, BornSince: *piece.CopiesHead + 1}
+		err = p.confirmBy(deadline, asked, late)
 	}
 	piece.CopiesHead = p.asked.copiesHead
 	return err

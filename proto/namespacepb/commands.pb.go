@@ -3553,7 +3553,9 @@ type ListReferences struct {
 	// A pack that is lost, for `fallbacks` in the answer.
 	FallbacksOf *blockpb.PackId `protobuf:"bytes,485,opt,name=fallbacks_of,json=fallbacksOf,proto3" json:"fallbacks_of,omitempty"`
 	// Of intents, only those that this entry or a later one has written.
-	WrittenSince  uint64 `protobuf:"varint,512,opt,name=written_since,json=writtenSince,proto3" json:"written_since,omitempty"`
+	WrittenSince uint64 `protobuf:"varint,512,opt,name=written_since,json=writtenSince,proto3" json:"written_since,omitempty"`
+	// Of files, only those that this version or a later one has made.
+	BornSince     uint64 `protobuf:"varint,519,opt,name=born_since,json=bornSince,proto3" json:"born_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3647,6 +3649,13 @@ func (x *ListReferences) GetFallbacksOf() *blockpb.PackId {
 func (x *ListReferences) GetWrittenSince() uint64 {
 	if x != nil {
 		return x.WrittenSince
+	}
+	return 0
+}
+
+func (x *ListReferences) GetBornSince() uint64 {
+	if x != nil {
+		return x.BornSince
 	}
 	return 0
 }
@@ -5942,7 +5951,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\xe5\x03\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x85\x04\n" +
 	"\x0eListReferences\x122\n" +
 	"\x02of\x18\x01 \x01(\x0e2\".varve.namespace.ListReferences.OfR\x02of\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
@@ -5953,7 +5962,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x120\n" +
 	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\x127\n" +
 	"\ffallbacks_of\x18\xe5\x03 \x01(\v2\x13.varve.block.PackIdR\vfallbacksOf\x12$\n" +
-	"\rwritten_since\x18\x80\x04 \x01(\x04R\fwrittenSince\"W\n" +
+	"\rwritten_since\x18\x80\x04 \x01(\x04R\fwrittenSince\x12\x1e\n" +
+	"\n" +
+	"born_since\x18\x87\x04 \x01(\x04R\tbornSince\"W\n" +
 	"\x02Of\x12\x0e\n" +
 	"\n" +
 	"OF_CHANGES\x10\x00\x12\x12\n" +

@@ -1470,6 +1470,7 @@ func (m *ListReferences) CloneVT() *ListReferences {
 	r.From = m.From
 	r.FromBlock = m.FromBlock
 	r.WrittenSince = m.WrittenSince
+	r.BornSince = m.BornSince
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -6133,6 +6134,13 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BornSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BornSince))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.WrittenSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenSince))
 		i--
@@ -10312,6 +10320,9 @@ func (m *ListReferences) SizeVT() (n int) {
 	}
 	if m.WrittenSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenSince))
+	}
+	if m.BornSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BornSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19597,6 +19608,25 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 519:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BornSince", wireType)
+			}
+			m.BornSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BornSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -183,3 +183,31 @@ func TestAWriteThatWaitsForAFreezeGetsNoneOfItsOwn(t *testing.T) {
 	b.wantVersion(attempt(first, 1), 2)
 	b.wantVersion(b.commit(put("a", "second")), 3)
 }
+
+func TestALargeCopyToABranchTakesNoLateFileHoweverManyVersionsHideIt(t *testing.T) {
+	b, change := newRig(t), wholeFolder(cp("d/", "e/", false))
+	b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
+	change.Change.GetCopy().FromRef = "~0"
+	for i := range 5 {
+		b.commit(thousandPuts(fmt.Sprint("d/", i), "first")...)
+	}
+	b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_LONG, Branch: "work"}}})
+	attempt := func(id *varvepb.RequestId, head uint64) *pb.Result {
+		return b.commitAs(id, &pb.Commit{Transaction: "work", Changes: []*pb.Change{change}, CopiesHead: &head, Awaited: true})
+	}
+	for range 3 {
+		b.commit(thousandPuts("other/", "other")...)
+	}
+	b.commit(put("d/z", "later"))
+	b.wantOvertaken(attempt(b.newID(), 8))
+
+	id := b.newID()
+	b.machine.pieceWork = 1
+	b.wantCode(attempt(id, 5).Error, errs.Unknown)
+	for b.machine.pieceWork = pieceWork; b.machine.Progress().Urgent; {
+		b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+	}
+	if e := attempt(id, 5).Error; e.GetCode() != errs.Unavailable || !e.Settled || b.locate("work", "e/z").Error.GetCode() != errs.NotFound {
+		t.Fatalf("got %v for a copy of a file that the stores were not asked about", e)
+	}
+}

@@ -100,13 +100,23 @@ func (s step) refuseLate(lease *pb.Lease, commit *pb.Commit, id *varvepb.Request
 	switch {
 	case written && len(jobs) > 0:
 		s.freeze(commit, id, lease.Id, [][]byte{{}})
-	case written || p.copiesUnasked(commit.CopiesHead):
+	case written || p.copiesUnasked(commit.CopiesHead) || len(jobs) > 0 && s.seesWrite(jobs[0].Change, commit.CopiesHead):
 		s.freeze(commit, id, lease.Id, sourcesOf(commit.Changes, CopiesInPlace))
 		s.freeze(commit, id, 0, sourcesOf(commit.Changes, MayMove))
 	default:
 		return nil
 	}
 	return refuseOvertaken()
+}
+
+// seesWrite reports whether a job's source is seen at once to have been written to since a version. Its trial finds any other late file,
+// but can only refuse it.
+func (s step) seesWrite(job *varvepb.Change, head *uint64) bool {
+	source, _ := names.ParseRef(sourceRef(job))
+	if head == nil || *head < s.header.Oldest || source.Version <= *head {
+		return false
+	}
+	return !s.advanceSource(&pb.Source{Version: *head, Prefixes: [][]byte{prefixRead(job)}}, source.Version, s.budget())
 }
 
 func errSourceWritten(change *varvepb.Change) error {

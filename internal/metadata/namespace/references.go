@@ -24,6 +24,7 @@ type referencePage struct {
 	// from and fromBlock are where the page begins, until it has got past there.
 	from      string
 	fromBlock uint32
+	bornSince uint64
 }
 
 func (q query) listReferences(asked *pb.ListReferences) *pb.References {
@@ -62,7 +63,7 @@ func (q query) allPacks(from *blockpb.PackId) *pb.References {
 // packsOfFiles has nothing to say of a transaction that has ended, since a request to commit it is then decided
 // without its bytes.
 func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
-	page := &referencePage{query: q, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock()}
+	page := &referencePage{query: q, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock(), bornSince: asked.GetBornSince()}
 	base := treeAt(q.rows, q.header, q.header.Head)
 	if asked.GetTransaction() == "" {
 		page.addChanges(base, asked.GetChanges())
@@ -209,7 +210,7 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 		first = int(p.fromBlock)
 	}
 	for i := first; p.hasRoom(path, i); i++ {
-		if i >= len(file.GetBlocks()) {
+		if i >= len(file.GetBlocks()) || file.Birth < p.bornSince {
 			return true
 		}
 		row := p.known.get(p.rows, file.Blocks[i].Sha256)
