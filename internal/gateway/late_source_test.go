@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -156,6 +155,13 @@ func (r *rig) merged(branch string, err error) error {
 	return err
 }
 
+// manyPacks gives a folder too many for one short question.
+func (r *rig) manyPacks(folder string) {
+	for i := range 130 {
+		r.put(Destination{}, fmt.Sprint(folder, i), random(100))
+	}
+}
+
 // fill makes a folder too large for one entry.
 func (r *rig) fill(folder string) {
 	p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)
@@ -232,11 +238,11 @@ func TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *test
 	}
 }
 
-// Its first file is all that a last question would have read.
+// Its first files are all that a last question would have read.
 func TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
 	t.Parallel()
 	lateFile(t, func(r *rig, _ []byte, rot func()) error {
-		r.put(Destination{}, "d/a", random(block.MaxBytes))
+		r.manyPacks("d/")
 		first := r.vouched("", copyOf("old", "d/z", false))
 		rot()
 		p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)
@@ -321,7 +327,7 @@ func TestAWriteThatIsOvertakenEveryTimeIsRefusedWithNothingApplied(t *testing.T)
 // readForAnother has the stores read a large source for one attempt at a copy to a branch, whose client is told to ask again. Then the source rots.
 func readForAnother(t *testing.T, leave func(*Publish)) (copyAgain func() error) {
 	r, data := newCopiesRig(t), random(wholeBlock)
-	r.put(Destination{}, "d/a", random(block.MaxBytes))
+	r.manyPacks("d/")
 	r.put(Destination{}, "d/z", data)
 	p, err := r.Begin(t.Context(), Destination{Namespace: tiles, Transaction: r.beginRef("branch")}, 0)
 	must(t, err)
