@@ -59,7 +59,7 @@ Now only a write that has a freeze passes, and one that waits gets none.
 
 **Tests.** In `internal/gateway`, these failed first: `TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit`, which was the expected failure, `TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit`,
 `TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierCommit`, `TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite` and `TestALargeWriteToABranchIsNotAcknowledgedOnAnotherRequestsReading`.
-`TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail` guards against starving. The log's side is in `late_source_test.go` in `namespace`. The seeded model draws the large copy's questions, and no freezes.
+`TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail` guards against starving. The log's side, with the freezes of large copies, is in `late_source_test.go` in `namespace`. The seeded model draws the large copy's questions, and no freezes.
 
 **Cost.** New fields, which entries up to format 3.10 lack: `copies_written` and `freezes` in a `Commit`, `written_since` and `born_since` in a `ListReferences`, `freezes` in the header, `copies_head` in a `Job`, and four in a `StagedCommit`.
 

@@ -260,19 +260,11 @@ func TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) 
 // A writer overtakes each question, unless it is made to wait.
 func TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		written, to, ref string
-		large            bool
-	}{
-		"~0": {"", "", "~0", false}, "~1": {"", "", "~1", false}, "to a branch": {"", "branch", "~0", false},
-		"large to a branch": {"", "branch", "~0", true}, "within a branch": {"branch", "branch", "", false}, "large within a branch": {"branch", "branch", "", true},
+	for name, c := range map[string]struct{ written, to, ref string }{
+		"~0": {"", "", "~0"}, "~1": {"", "", "~1"}, "to a branch": {"", "branch", "~0"}, "within a branch": {"branch", "branch", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			r := newCopiesRig(t)
-			if c.large {
-				r.fill("d/")
-			}
 			r.put(Destination{}, "d/z", random(100))
 			r.put(Destination{}, "d/z", random(100))
 			r.beginRef("branch")

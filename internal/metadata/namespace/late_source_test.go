@@ -211,3 +211,33 @@ func TestALargeCopyToABranchTakesNoLateFileHoweverManyVersionsHideIt(t *testing.
 		t.Fatalf("got %v for a copy of a file that the stores were not asked about", e)
 	}
 }
+
+func TestALargeCopyThatIsOvertakenAgainOnItsWayToABranchFreezesItsSource(t *testing.T) {
+	for ref, writtenTo := range map[string]string{"~0": "", "": "work"} {
+		b, change := newRig(t), wholeFolder(cp("d/", "e/", false))
+		change.Change.GetCopy().FromRef = ref
+		b.commit(thousandPuts("d/", "first")...)
+		b.machine.pieceWork = 16
+		b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_LONG, Branch: "work"}}})
+		write := func() *pb.Result {
+			return b.commitAs(b.newID(), &pb.Commit{Transaction: writtenTo, Changes: []*pb.Change{put("d/z")}})
+		}
+		asked := func() *pb.Commit {
+			commit := &pb.Commit{Transaction: "work", Changes: []*pb.Change{change}, Awaited: true, Freezes: true, CopiesHead: new(b.machine.header.Head)}
+			if ref == "" {
+				commit.CopiesHead, commit.CopiesWritten = nil, new(b.machine.header.Applied)
+			}
+			return commit
+		}
+		id, overtaken := b.newID(), asked()
+		write()
+		b.wantOvertaken(b.commitAs(id, overtaken))
+		again := asked()
+		b.wantHeldUp(write())
+		b.wantCode(b.commitAs(id, again).Error, errs.Unknown)
+		for b.machine.Progress().Urgent {
+			b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+		}
+		b.wantVersion(b.commitAs(id, again), 0)
+	}
+}
