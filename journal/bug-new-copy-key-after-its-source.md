@@ -6,8 +6,10 @@
 
 **Cause.** The command looked at its source before the log saw the key.
 
-**Fix.** With such a source the key stands for the two addresses, and is asked about first, as in `sync` and `revert`.
+**Fix.** If the source is gone, it asks about the key. A copy from a snapshot is replayed. The key of any other stands for contents that are no longer there to compare, so that is `unknown`, and names the version that the key made.
 
-**Test.** `TestACopyIsReplayedByItsKeyAfterItsSourceHasGone`.
+**A fix that was undone.** At first the key stood for the two addresses, so that every repeat was replayed. Another tester showed that a copy of other contents then passed for done, and that the keys of older command lines were refused.
 
-**Cost.** One more round of the log for such a copy. A repeat is replayed even if its source now has other contents, as it always was from the newest version. A key that an older command line used for such a copy is `invalid` to this one, and applies nothing.
+**Test.** `TestACopyWhoseSourceHasGoneOwnsUpToItsKey`.
+
+**Cost.** None.

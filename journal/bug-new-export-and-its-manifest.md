@@ -10,4 +10,4 @@
 
 **Test.** `TestAnExportNeedsNoListOfSnapshotsAndAFailedOneSparesTheManifest`.
 
-**Cost.** To replace a manifest takes the right to write to its folder.
+**Cost.** To replace a manifest takes the right to write to its folder, and it becomes a new file, with its writer as owner and no hard links.

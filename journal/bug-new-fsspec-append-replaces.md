@@ -6,7 +6,7 @@
 
 **Cause.** An append is a put of the old bytes and the new, and took only the bytes from the old file. They were gathered in a file that is not in append mode.
 
-**Fix.** It keeps the type and the metadata but `mtime`, unless others are given. Each write goes to the end.
+**Fix.** It keeps the type and the metadata, unless others are given. It drops `mtime`, and the checksums of rclone and s3cmd: a tester of the fix found that rclone called the file corrupt. Each write goes to the end.
 
 **Test.** `test_an_append_keeps_what_was_there`.
 

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -12,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
@@ -70,26 +69,16 @@ Within a namespace no bytes move. Between two, or out of a branch or a transacti
 }
 
 func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Address, f *commitFlags) error {
-	if f.options.Key != "" && (from.Namespace != to.Namespace || names.MayTakeWrites(from.Ref)) {
-		// Such a source is looked at before the log sees the key, and may be gone by the time of a repeat.
-		digest := sha256.Sum256(fmt.Appendf(nil, "cp %q %q", from, to.Path))
-		f.options.KeyDigest = digest[:]
-		if earlier, err := f.askKey(ctx, c, to); err != nil {
-			return err
-		} else if earlier.Replayed {
-			return a.printOutcome(earlier, to.Namespace, earlier, "")
-		}
-	}
 	changing, err := c.MayChange(ctx, from)
 	if err != nil {
-		return err
+		return a.withoutSource(ctx, c, from, to, f, err)
 	}
 	if from.Namespace != to.Namespace || changing && from.Ref != to.Ref {
-		from, release := hold(ctx, c, from)
+		held, release := hold(ctx, c, from)
 		defer release()
-		b, err := copyAcross(ctx, c, from, to, changing)
+		b, err := copyAcross(ctx, c, held, to, changing)
 		if err != nil {
-			return err
+			return a.withoutSource(ctx, c, from, to, f, err)
 		}
 		// A transaction's file may change between two readings, whose blocks must not be mixed.
 		f.sendAll = f.sendAll || changing
@@ -113,6 +102,27 @@ func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Addres
 		change = change.FromRef(from.Ref)
 	}
 	return a.commit(ctx, c, to, f.single(change), f)
+}
+
+// withoutSource answers a copy whose source cannot be read. If its key has made a version, this may be a repeat of that.
+func (a *app) withoutSource(ctx context.Context, c *client.Client, from, to client.Address, f *commitFlags, cause error) error {
+	if !errs.Is(cause, errs.NotFound) {
+		return cause
+	}
+	var asked []client.Change
+	if from.Namespace == to.Namespace && names.IsName(from.Ref) {
+		asked = f.single(client.Copy(from.Path, to.Path).FromRef(from.Ref)).changes // So it was, if that was a snapshot.
+	}
+	switch earlier, err := f.askKey(ctx, c, to, asked...); {
+	case earlier.Replayed:
+		return a.printOutcome(earlier, to.Namespace, earlier, "")
+	case errs.Is(err, errs.Invalid) && strings.Contains(messageOf(err), "use a new key"):
+		made, _, _ := strings.Cut(messageOf(err), ", with other")
+		return errs.New(errs.Unknown, "%s, and %s is gone, so it cannot be told whether that was this copy; see `varve log`", made, from)
+	case err != nil && !errs.Is(err, errs.NotFound):
+		return err
+	}
+	return cause
 }
 
 func (f *commitFlags) single(change client.Change) batch {

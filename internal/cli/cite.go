@@ -68,7 +68,7 @@ func writeWhole(ctx context.Context, name string, write func(io.Writer) error) e
 	if name == "" {
 		return write(io.Discard)
 	}
-	if target, err := filepath.EvalSymlinks(name); err == nil && !strings.HasPrefix(name, "/dev/") && !strings.HasPrefix(name, "/proc/") {
+	if target, err := filepath.EvalSymlinks(name); err == nil && !isDescriptor(name) {
 		name = target
 	}
 	if old, err := os.Lstat(name); err == nil && old.Mode().IsRegular() {
@@ -82,6 +82,11 @@ func writeWhole(ctx context.Context, name string, write func(io.Writer) error) e
 		_ = os.Truncate(name, 0)
 	}
 	return err
+}
+
+// isDescriptor finds the names of files that the process has open, whose holder would not see a new one.
+func isDescriptor(name string) bool {
+	return strings.HasPrefix(name, "/dev/std") || strings.HasPrefix(name, "/dev/fd/") || strings.HasPrefix(name, "/proc/")
 }
 
 func replaceWhole(name string, mode os.FileMode, write func(io.Writer) error) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -55,7 +56,7 @@ func TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll(t *testing.T) {
 	}).want(3, "cp", "-r", "varve://tiles@work/one/", "varve://tiles/one/")
 }
 
-func TestACopyIsReplayedByItsKeyAfterItsSourceHasGone(t *testing.T) {
+func TestACopyWhoseSourceHasGoneOwnsUpToItsKey(t *testing.T) {
 	s := newShell(t)
 	s.put("a", "1")
 	s.want(0, "snapshot", "create", "varve://tiles", "staged")
@@ -69,12 +70,20 @@ func TestACopyIsReplayedByItsKeyAfterItsSourceHasGone(t *testing.T) {
 	} {
 		command := []string{"cp", "varve://" + source + "/a", "varve://tiles/from-" + source, "--key", source}
 		first := result[client.Outcome](s, command...)
-		s.want(0, removal...)
-		if again := result[client.Outcome](s, command...); !again.Replayed || again.Version != first.Version {
-			t.Errorf("from %s it made version %d, and then said %+v", source, first.Version, again)
+		if source != "tiles@staged" {
+			s.want(0, "put", folderOf(t, map[string]string{"a": "2"})+"/a", "varve://"+source+"/a")
+			s.want(2, command...)
 		}
-		command[2] += "-elsewhere"
-		s.want(2, command...)
+		s.want(0, removal...)
+		if source == "tiles@staged" {
+			if again := result[client.Outcome](s, command...); !again.Replayed || again.Version != first.Version {
+				t.Errorf("from %s it made version %d, and then said %+v", source, first.Version, again)
+			}
+		} else if message := errorIn(t, s.want(6, append(command, "--json")...)).Message; !strings.Contains(message, fmt.Sprint("made version ", first.Version)) {
+			t.Errorf("from %s it made version %d, and then said %q", source, first.Version, message)
+		}
+		command[4] += "-unused"
+		s.want(4, command...)
 	}
 }
 

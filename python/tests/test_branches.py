@@ -109,9 +109,5 @@ def test_a_copy_out_of_a_branch_does_not_mix_two_files(client, ns, monkeypatch):
         return plain(*arguments)
 
     monkeypatch.setattr(varve.Client, "open", overtaken)
-    with pytest.raises(varve.Conflict):
-        fsspec.filesystem("varve").cp_file(f"{ns}@fix/a", f"{ns}/copy")
-    assert contents(client, ns) == {}
-    monkeypatch.undo()
     fsspec.filesystem("varve").cp_file(f"{ns}@fix/a", f"{ns}/copy")
     assert (client.read(f"{ns}/copy"), client.stat(f"{ns}/copy").metadata) == (b"new", {"holds": "new"})

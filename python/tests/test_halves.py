@@ -13,7 +13,7 @@ from conftest import eventually, new_namespace
 from test_branches import contents
 
 import varve
-from varve import Delete, Put
+from varve import Copy, Delete, Put
 
 
 @pytest.fixture
@@ -186,7 +186,7 @@ def test_a_forked_child_does_not_end_its_parents_pin(client):
 
 @pytest.mark.parametrize("cached", [False, True])
 def test_an_append_keeps_what_was_there(client, ns, fs, tmp_path, cached):
-    client.put(f"{ns}/log", b"old", content_type="text/csv", metadata={"unit": "K", "mtime": "1"})
+    client.put(f"{ns}/log", b"old", content_type="text/csv", metadata={"unit": "K", "mtime": "1", "md5chksum": "old"})
     writer = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)) if cached else fs
     with writer.open(f"{ns}/log", "ab") as log:
         log.seek(0)
@@ -202,3 +202,83 @@ def test_a_move_to_another_namespace_and_an_append_keep_the_headers_of_s3(client
     with fs.open(f"{other}/a", "ab") as file:
         file.write(b"more")
     assert client.stat(f"{other}/a").s3_headers == headers
+
+
+def overtake_each(fs, monkeypatch, write, read):
+    """Yields what a read gives, or its refusal, with the write before each of its requests in turn."""
+    exchange = fs.client._session.transport.exchange
+    for before_request in itertools.count():
+        requests = itertools.count()
+
+        def meddled(*arguments, requests=requests, before_request=before_request, **options):
+            if next(requests) == before_request:
+                write()
+            return exchange(*arguments, **options)
+
+        monkeypatch.setattr(fs.client._session.transport, "exchange", meddled)
+        try:
+            yield read()
+        except (varve.Conflict, varve.NoSuchFile) as refusal:
+            yield refusal
+        if next(requests) <= before_request:
+            return
+
+
+def test_a_copy_of_a_branch_leaves_out_no_file_that_is_renamed_meanwhile(client, ns, fs, monkeypatch):
+    work, names, copies = client.create_branch(ns, "work"), ["y", "z"], itertools.count()
+    work.publish([Put("a", b"1"), Put("y", b"2")])
+
+    def rename():
+        work.publish([Copy(*names, move=True)])
+        names.reverse()
+
+    def copy():
+        fs.cp(f"{ns}@work/", to := f"{ns}/{next(copies)}/", recursive=True)
+        return len(list(client.ls(to)))
+
+    assert {got for got in overtake_each(fs, monkeypatch, rename, copy) if isinstance(got, int)} == {2}
+
+
+@pytest.mark.parametrize("read", ["omitting", "get_file", "download", "get of a folder"])
+def test_a_read_of_a_branch_is_not_refused_or_cut_short_for_nothing(client, ns, fs, tmp_path, monkeypatch, read):
+    work, path, local = client.create_branch(ns, "work"), f"{ns}@work/d/e/a", tmp_path / "e" / "a"
+    work.put("d/e/a", b"1")
+    calls = {
+        "omitting": lambda: local.write_bytes(fs.cat([path], on_error="omit")[path]),
+        "get_file": lambda: fs.get_file(path, str(local)),
+        "download": lambda: fs.client.download(path, local),
+        "get of a folder": lambda: fs.get(f"{ns}@work/d/", str(tmp_path), recursive=True),
+    }
+
+    def write():
+        work.put("d/added" if read == "get of a folder" else "d/e/a", os.urandom(1))
+
+    def size():
+        work.publish([Put("d/e/a", b"1"), Delete("d/added", missing_ok=True)])
+        local.parent.mkdir(exist_ok=True)
+        local.unlink(missing_ok=True)
+        calls[read]()
+        return len(local.read_bytes())
+
+    got = list(overtake_each(fs, monkeypatch, write, size))
+    # A download looks its file up and then reads it, and may be overtaken between the two.
+    assert got.count(1) >= len(got) - (read == "download"), got
+
+
+def test_a_file_is_read_from_where_it_stood_for_each_put(client, ns):
+    def parts(file):
+        yield Put("whole", file)
+        file.seek(4)
+        yield Put("body", file)
+
+    def reusing(buffer):
+        for path in "ab":
+            buffer.seek(0)
+            buffer.write(path.encode())
+            buffer.seek(0)
+            yield Put(path, buffer)
+
+    client.publish(ns, parts(io.BytesIO(b"headbody")))
+    with pytest.raises(varve.Invalid, match="changed"):
+        client.publish(ns, reusing(io.BytesIO()))
+    assert contents(client, ns) == {"whole": b"headbody", "body": b"body"}

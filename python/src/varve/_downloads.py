@@ -5,7 +5,7 @@ import os
 import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import accumulate
 from pathlib import Path
@@ -38,7 +38,9 @@ class Wanted:
     top: Path | None = None
     #: Takes the whole file, by its passing name, and renames it itself.
     place: Callable[[str], None] | None = None
-    #: Set in a branch or a transaction, where another file may have taken its place since it was seen.
+    #: Whether it lies in a branch or a transaction, where another file may have taken its place since it was seen.
+    changing: bool = False
+    #: Set there if it is one of several, and so must be the one that was seen.
     stamp: Stamp | None = None
 
 
@@ -67,11 +69,12 @@ class _Saver:
     session: Session
     count: Callable[[int], None]
 
-    def _look_up(self, file: Wanted) -> Found:
+    def _look_up(self, file: Wanted) -> tuple[Wanted, Found]:
+        """Gives the file the metadata that goes with the contents that are found."""
         now, found = look_up(self.session, file.address)
-        if file.stamp not in (None, now._stamp):
+        if file.stamp not in (None, now._stamp) or file.metadata is not None and is_link(now.metadata) != is_link(file.metadata):
             raise Conflict(f"{file.address} has been replaced while it was being read")
-        return found
+        return file if file.metadata is None else replace(file, metadata=now.metadata), found
 
     def save(self, file: Wanted) -> None:
         with self.draft(file) as tasks:
@@ -81,7 +84,7 @@ class _Saver:
     def link(self, file: Wanted) -> None:
         if file.size > _MOST_LINK_BYTES:
             raise Invalid(f"{file.address} is marked as a link, but is too long for one")
-        source = self._look_up(file) if file.stamp else file.address
+        source = self._look_up(file)[1] if file.changing else file.address
         target, temporary = b"".join(Download(self.session, source).chunks()), partial_name(file.local, os.urandom(8))
         with entered(file.local.parent, file.top) as folder:
             os.symlink(target, temporary, dir_fd=folder)
@@ -96,7 +99,8 @@ class _Saver:
     def draft(self, file: Wanted) -> Iterator[list[Callable[[], None]]]:
         """Gives the tasks that fill the file, which may run side by side, and afterwards gives it its name."""
         with entered(file.local.parent, file.top) as folder, _open_if_sized(folder, file) as there:
-            found = self._look_up(file) if there is not None or file.size > KEPT_BYTES or file.stamp else None
+            looked_up = there is not None or file.size > KEPT_BYTES or file.changing or file.stamp
+            file, found = self._look_up(file) if looked_up else (file, None)
             if found and there is not None and _has_blocks(there, found):
                 self.count(file.size)
                 yield []

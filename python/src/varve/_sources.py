@@ -23,6 +23,9 @@ SPOOL_BYTES = 16 << 20
 
 _RESIZED, _CHANGED = "its size changed while it was being read", "it changed while it was being read"
 
+#: An open file may be given for several paths. By its id: it or its spool, and the lock on its one position.
+_Opened = dict[int, tuple[Any, threading.Lock]]
+
 
 @dataclass(frozen=True)
 class Item:
@@ -57,19 +60,11 @@ class Item:
 @contextmanager
 def prepare(changes: Iterable[Change]) -> Iterator[list[Item]]:
     with ExitStack() as spools:
-        items: list[Item] = []
-        # An open file has one position, so all its paths share one reader.
-        opened: dict[int, Item] = {}
+        items = []
+        opened: _Opened = {}
         for change in changes:
-            if not isinstance(change, Put):
-                items.append(Item(change))
-            elif id(change.content) in opened:
-                items.append(replace(opened[id(change.content)], change=change, known={}))
-            else:
-                with _reading(change):
-                    items.append(_item(change, change.content, spools))
-                if hasattr(change.content, "read"):
-                    opened[id(change.content)] = items[-1]
+            with _reading(change):
+                items.append(_item(change, change.content, spools, opened) if isinstance(change, Put) else Item(change))
         yield items
 
 
@@ -83,7 +78,7 @@ def _reading(change: Change) -> Iterator[None]:
         raise Invalid(f"cannot read the source of {change.path!r}: {error}") from error
 
 
-def _item(put: Put, content: Any, spools: ExitStack) -> Item:
+def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
     if isinstance(content, str):
         raise TypeError(f"the content of {put.path!r} is a str: encode it, or give a local file as a Path")
     if isinstance(content, os.PathLike):
@@ -98,18 +93,22 @@ def _item(put: Put, content: Any, spools: ExitStack) -> Item:
             put, len(flat), lambda start: (bytes(flat[at : at + CHUNK_BYTES]) for at in range(start, len(flat), CHUNK_BYTES))
         )
         return item if isinstance(flat.obj, bytes) else _held(item)  # An array may be a mapped file.
-    if not _seekable(content):
+    given = id(content)
+    if given not in opened and not _seekable(content):
         # A pipe can be read only once, and a retry needs it again.
         spool = spools.enter_context(tempfile.SpooledTemporaryFile(SPOOL_BYTES))  # noqa: SIM115
         shutil.copyfileobj(content, spool)
         spool.seek(0)
         content = spool
-    start, lock = content.tell(), threading.Lock()
+    content, lock = opened.setdefault(given, (content, threading.Lock()))
+    start = content.tell()
     spools.enter_context(_rewound_on_failure(content, start))
     content.seek(0, os.SEEK_END)
     seen = os.fstat(content.fileno()) if isinstance(getattr(content, "raw", content), io.FileIO) else None
     item = Item(put, max(content.tell() - start, 0), lambda at: _file_chunks(content, start + at, lock, seen))
-    return _held(item) if seen or isinstance(content, mmap.mmap) else item
+    item = _held(item) if seen or isinstance(content, mmap.mmap | io.BytesIO) else item
+    content.seek(start)  # For its next path, unless the caller moves it.
+    return item
 
 
 @contextmanager

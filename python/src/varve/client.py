@@ -272,7 +272,8 @@ class Client:
         changing = self._may_change(at)
 
         def want(file: File, to: Path, top: Path | None = None) -> Wanted:
-            return Wanted(at.with_path(file.path), file.size, to, file.metadata, top, stamp=file._stamp if changing else None)
+            stamp = file._stamp if changing and top is not None else None
+            return Wanted(at.with_path(file.path), file.size, to, file.metadata, top, changing=changing, stamp=stamp)
 
         folder, files = self._files_at(at)
         if folder is None:

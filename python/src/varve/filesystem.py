@@ -6,10 +6,11 @@ import shutil
 import threading
 import weakref
 from collections import defaultdict
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, fields, replace
 from datetime import datetime
+from functools import partial
 from glob import has_magic
 from pathlib import Path
 from typing import Any
@@ -34,6 +35,10 @@ from .errors import Conflict, Denied, Invalid, NoSuchFile, NotFound, Unknown, Va
 from .reader import Download, Reader
 from .records import File
 from .transfers import Progress
+
+_READS = 4
+#: Metadata that an append makes false: the time, and the checksums of rclone and s3cmd.
+_OF_OLD_BYTES = ("mtime", "md5chksum", "s3cmd-attrs")
 
 
 class _Exists(Conflict, FileExistsError):
@@ -143,18 +148,17 @@ class VarveFileSystem(AbstractFileSystem):
         at = self._locate(path)
         if self._call is None or not self._takes_changing(self._call, at):
             return self.client.read(at, start or 0, end)
-        file, found = self._call.looks.stat(at)
-        return b"".join(Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
+        with self._call.looks.reading(at):
+            file, found = self._call.looks.stat(at)
+            return b"".join(Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         if isinstance(path, str) and not recursive and not has_magic(path):
             return self.cat_file(path, **options)
-        with self._bulk():
-            return super().cat(path, recursive, on_error, **options)
+        return self._read_together(partial(super().cat, path, recursive, on_error, **options))
 
     def cat_ranges(self, *arguments: Any, **options: Any) -> Any:
-        with self._bulk():
-            return super().cat_ranges(*arguments, **options)
+        return self._read_together(partial(super().cat_ranges, *arguments, **options))
 
     def get(self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
         with self._bulk(callback) as call:
@@ -239,9 +243,11 @@ class VarveFileSystem(AbstractFileSystem):
                 raise Invalid(f"{source} would be gone even if {to.ref} never commits; copy it, and delete it afterwards")
             # Namespaces share no blocks, and a branch has no version to copy from.
             # The copy commits first, so a failure between the two commits loses nothing.
-            content: Any = call.exits.enter_context(self.client.open(self._locate(path1)))
+            self._takes_changing(call, source)
+            with call.looks.reading(source) if changing else nullcontext():
+                content: Any = call.exits.enter_context(self.client.open(self._locate(path1)))
             file = content.raw.file  # One look, since a branch is not pinned.
-            if self._takes_changing(call, source):
+            if changing:
                 call.looks.saw(source, file._stamp)
             changes.append(
                 Put(to.path, content, content_type=file.content_type, metadata=file.metadata, s3_headers=file.s3_headers)
@@ -373,7 +379,16 @@ class VarveFileSystem(AbstractFileSystem):
                 call.looks.check(host)
             self._publish_all(call, progress)
             if call.downloads:
-                download(self.client._session, call.downloads, progress, self._workers)
+                files = [replace(f, stamp=None) if call.looks.of_one_file(f.address.host) else f for f in call.downloads]
+                download(self.client._session, files, progress, self._workers)
+
+    def _read_together(self, read: Callable[[], Any]) -> Any:
+        """A read of a branch or a transaction that a write has overtaken is made again."""
+        for _ in range(_READS - 1 if self._call is None else 0):
+            with suppress(Conflict), self._bulk():
+                return read()
+        with self._bulk():
+            return read()
 
     def _publish_all(self, call: _Call, progress: Progress) -> None:
         if not call.moved.keys().isdisjoint(call.changes):
@@ -470,7 +485,7 @@ def _kept_from(old: Any) -> dict[str, Any]:
     if old is None:
         return {}
     file: File = old.raw.file
-    metadata = {key: value for key, value in file.metadata.items() if key != "mtime"}
+    metadata = {key: value for key, value in file.metadata.items() if key not in _OF_OLD_BYTES}
     return {"content_type": file.content_type, "metadata": metadata, "s3_headers": file.s3_headers}
 
 
