@@ -95,4 +95,4 @@ alone, crowded, frozen for 150 to 200 ms at a time, and some under the race dete
 - One failed. In `TestALargeCommitCatchesUpWithARivalThatRewritesItsSourceWithoutPause` a writer waited 3.19 s, where 3 s are allowed. The cause was the crowd: `-parallel 6` had overridden the package's own limit,
   and the Python tests shared the three cores. The longest wait was 0.24 s in 6 runs alone (0.20 s with format 3.10's code), and 0.80 s in 15 runs with a core for each cluster. The test is unchanged.
 - `TestARollbackThatIsOvertakenOutlastsStoresThatAreBusy` has ten tries to show its bug. The first was enough 168 times of 168, in a copy that takes 2 s of waiting, and not 30, for being held up.
-- The two tests of `node/owing_test.go` have little slack under the race detector. With half a core each they took up to 61 s, and one copy took 20 s, where each wait may take 30. One took 17 s alone. Neither failed.
+- The two tests of `node/owing_test.go` have little slack under the race detector. With half a core each they took up to 61 s, and one copy took 26 s, where each wait may take 30. One took 17 s alone. Neither failed.
