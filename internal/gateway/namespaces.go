@@ -22,6 +22,10 @@ import (
 
 // CreateNamespace enters a namespace in the root's directory, and waits for its group to answer.
 func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespaceRequest) (*varvepb.Namespace, error) {
+	return g.createNamespace(ctx, r, nil)
+}
+
+func (g *Gateway) createNamespace(ctx context.Context, r *varvepb.CreateNamespaceRequest, call []byte) (*varvepb.Namespace, error) {
 	if err := names.CheckNamespace(r.Name); err != nil {
 		return nil, err
 	}
@@ -52,7 +56,7 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	before := g.maps.Map().Epoch()
-	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true, MarkOldSuccessors: true}
+	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true, MarkOldSuccessors: true, Call: call}
 	if _, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}); err != nil {
 		return nil, err
 	}
@@ -126,6 +130,10 @@ func (g *Gateway) UpdateNamespace(ctx context.Context, r *varvepb.UpdateNamespac
 
 // DeleteNamespace seals a namespace in its own log, and then has the root cite the seal (rule 5).
 func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespaceRequest) (*varvepb.DeleteNamespaceResponse, error) {
+	return g.deleteNamespace(ctx, r, nil)
+}
+
+func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespaceRequest, turn *pb.Turn) (*varvepb.DeleteNamespaceResponse, error) {
 	ns, err := g.lookupFresh(ctx, r.Name)
 	switch deleted := g.maps.Map().NamespaceByID(r.Id); {
 	case r.Id != 0 && deleted.GetTombstone() != nil:
@@ -143,14 +151,14 @@ func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 		return nil, err
 	}
 	var doubt meta.Doubt
-	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty, IfNoHistory: r.IfNoHistory}}}, &doubt)
+	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty, IfNoHistory: r.IfNoHistory, Turn: turn}}}, &doubt)
 	if err == nil && sealed.Error != nil {
 		err = sealed.Error
 	}
 	if err == nil {
 		doubt = true
 		tombstone := &clusterpb.Tombstone{SealIndex: sealed.Header.SealIndex, NameRetired: sealed.Header.HadSnapshot}
-		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: tombstone}
+		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: tombstone, Retried: sealed.Header.Retried}
 		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
 			return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, ns, tombstone)
 		}

@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // This file holds what only the S3 door asks of a gateway.
@@ -51,4 +55,37 @@ func (g *Gateway) ListUploads(ctx context.Context, name, transaction string, lis
 func (g *Gateway) FindCall(ctx context.Context, name string, find *pb.FindCall) (*pb.Key, error) {
 	answer, err := g.askByName(ctx, name, &pb.Query{Op: &pb.Query_FindCall{FindCall: find}})
 	return answer.GetCall(), err
+}
+
+// Fence sees that no attempt up to this one is applied from now on, and reports whether one has been. It ends a doubt, and so
+// is never refused for load.
+func (g *Gateway) Fence(ctx context.Context, name string, turn *pb.Turn) (applied bool, _ error) {
+	ns, err := g.lookup(ctx, name)
+	if err != nil {
+		return false, err
+	}
+	result, err := g.harmless(ctx, ns, &pb.Command{Op: &pb.Command_Fence{Fence: turn}})
+	return result.GetOutcome().GetReplayed(), err
+}
+
+// CreateBucket makes at most one namespace for a call, which may be nil.
+func (g *Gateway) CreateBucket(ctx context.Context, name string, call []byte) error {
+	_, err := g.createNamespace(ctx, &varvepb.CreateNamespaceRequest{Name: name}, call)
+	return err
+}
+
+// DeleteBucket deletes a namespace that has no files. All attempts at a call, which may be nil, mean the same one. The turn may be nil too.
+func (g *Gateway) DeleteBucket(ctx context.Context, name string, call []byte, turn *pb.Turn) error {
+	r := &varvepb.DeleteNamespaceRequest{Name: name, IfEmpty: true}
+	if call != nil {
+		result, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_BindCall{BindCall: &clusterpb.BindCall{Call: call, Name: name}}})
+		if err != nil {
+			return ownFailure(err)
+		}
+		if r.Id = result.Bound; r.Id == 0 {
+			return cmp.Or(g.withdrawRetired(ctx, name), error(errs.New(errs.NotFound, "there is no namespace %q", name)))
+		}
+	}
+	_, err := g.deleteNamespace(ctx, r, turn)
+	return err
 }

@@ -669,7 +669,9 @@ type Namespace struct {
 	Epoch      uint64      `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ReplicaSet *ReplicaSet `protobuf:"bytes,8,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
 	// An earlier namespace had its name, or may have had. It is never unset.
-	Successor     bool `protobuf:"varint,205,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor bool `protobuf:"varint,205,opt,name=successor,proto3" json:"successor,omitempty"`
+	// What its predecessors' seals have left as `retried`. It never changes, but a tombstone has none.
+	Retried       []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +767,13 @@ func (x *Namespace) GetSuccessor() bool {
 		return x.Successor
 	}
 	return false
+}
+
+func (x *Namespace) GetRetried() []byte {
+	if x != nil {
+		return x.Retried
+	}
+	return nil
 }
 
 // ReplicaSet says where a group's replicas are, and where they are going.
@@ -1229,6 +1238,7 @@ type Command struct {
 	//	*Command_RemoveNode
 	//	*Command_ChangeReplicas
 	//	*Command_PutKey
+	//	*Command_BindCall
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
 	SeenEpoch     uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
@@ -1336,6 +1346,15 @@ func (x *Command) GetPutKey() *Key {
 	return nil
 }
 
+func (x *Command) GetBindCall() *BindCall {
+	if x != nil {
+		if x, ok := x.Op.(*Command_BindCall); ok {
+			return x.BindCall
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
@@ -1376,6 +1395,10 @@ type Command_PutKey struct {
 	PutKey *Key `protobuf:"bytes,12,opt,name=put_key,json=putKey,proto3,oneof"`
 }
 
+type Command_BindCall struct {
+	BindCall *BindCall `protobuf:"bytes,555,opt,name=bind_call,json=bindCall,proto3,oneof"`
+}
+
 func (*Command_CreateNamespace) isCommand_Op() {}
 
 func (*Command_DeleteNamespace) isCommand_Op() {}
@@ -1389,6 +1412,8 @@ func (*Command_RemoveNode) isCommand_Op() {}
 func (*Command_ChangeReplicas) isCommand_Op() {}
 
 func (*Command_PutKey) isCommand_Op() {}
+
+func (*Command_BindCall) isCommand_Op() {}
 
 // Join makes a disk a member: a new node, or the next incarnation of the node with that name.
 type Join struct {
@@ -1836,8 +1861,10 @@ type CreateNamespace struct {
 	MarkSuccessor bool `protobuf:"varint,205,opt,name=mark_successor,json=markSuccessor,proto3" json:"mark_successor,omitempty"`
 	// If this entry begins the archive, it first marks the successors that older entries did not. Unset only in older logs.
 	MarkOldSuccessors bool `protobuf:"varint,465,opt,name=mark_old_successors,json=markOldSuccessors,proto3" json:"mark_old_successors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The same in all attempts of one S3 call. Once one has made the namespace, or found its name taken, no other makes any.
+	Call          []byte `protobuf:"bytes,555,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateNamespace) Reset() {
@@ -1912,17 +1939,124 @@ func (x *CreateNamespace) GetMarkOldSuccessors() bool {
 	return false
 }
 
-type DeleteNamespace struct {
+func (x *CreateNamespace) GetCall() []byte {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+// BindCall has all attempts of one S3 call mean the namespace that had the name when the first of them came, or else none.
+type BindCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Call          []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BindCall) Reset() {
+	*x = BindCall{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BindCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BindCall) ProtoMessage() {}
+
+func (x *BindCall) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BindCall.ProtoReflect.Descriptor instead.
+func (*BindCall) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *BindCall) GetCall() []byte {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *BindCall) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// BoundCall is the namespace that a call means, or 0.
+type BoundCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Tombstone     *Tombstone             `protobuf:"bytes,2,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BoundCall) Reset() {
+	*x = BoundCall{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BoundCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BoundCall) ProtoMessage() {}
+
+func (x *BoundCall) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BoundCall.ProtoReflect.Descriptor instead.
+func (*BoundCall) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BoundCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type DeleteNamespace struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tombstone *Tombstone             `protobuf:"bytes,2,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// As in the sealed namespace's header.
+	Retried       []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteNamespace) Reset() {
 	*x = DeleteNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2068,7 @@ func (x *DeleteNamespace) String() string {
 func (*DeleteNamespace) ProtoMessage() {}
 
 func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2081,7 @@ func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespace.ProtoReflect.Descriptor instead.
 func (*DeleteNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteNamespace) GetId() uint64 {
@@ -1964,20 +2098,29 @@ func (x *DeleteNamespace) GetTombstone() *Tombstone {
 	return nil
 }
 
+func (x *DeleteNamespace) GetRetried() []byte {
+	if x != nil {
+		return x.Retried
+	}
+	return nil
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *varvepb.Error         `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The map's epoch once the command was applied.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// After a join: what the disk is, or was.
-	Disk          *Disk `protobuf:"bytes,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	Disk *Disk `protobuf:"bytes,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	// After bind_call: the namespace's ID, or 0.
+	Bound         uint64 `protobuf:"fixed64,555,opt,name=bound,proto3" json:"bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2132,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2145,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2024,6 +2167,13 @@ func (x *Result) GetDisk() *Disk {
 		return x.Disk
 	}
 	return nil
+}
+
+func (x *Result) GetBound() uint64 {
+	if x != nil {
+		return x.Bound
+	}
+	return 0
 }
 
 var File_clusterpb_cluster_proto protoreflect.FileDescriptor
@@ -2079,7 +2229,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xcb\x02\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xe6\x02\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2090,7 +2240,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12:\n" +
 	"\vreplica_set\x18\b \x01(\v2\x19.varve.cluster.ReplicaSetR\n" +
 	"replicaSet\x12\x1d\n" +
-	"\tsuccessor\x18\xcd\x01 \x01(\bR\tsuccessor\"\x9e\x01\n" +
+	"\tsuccessor\x18\xcd\x01 \x01(\bR\tsuccessor\x12\x19\n" +
+	"\aretried\x18\xab\x04 \x01(\fR\aretried\"\x9e\x01\n" +
 	"\n" +
 	"ReplicaSet\x122\n" +
 	"\breplicas\x18\x01 \x03(\v2\x16.varve.cluster.ReplicaR\breplicas\x12\x1e\n" +
@@ -2134,7 +2285,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04keys\x18\f \x03(\v2\x12.varve.cluster.KeyR\x04keys\x12)\n" +
 	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\x12%\n" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
-	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\"\xe8\x03\n" +
+	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\"\xa1\x04\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -2144,7 +2295,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\vremove_node\x18\x10 \x01(\v2\x19.varve.cluster.RemoveNodeH\x00R\n" +
 	"removeNode\x12G\n" +
 	"\x0echangeReplicas\x18\x05 \x01(\v2\x1d.varve.cluster.ChangeReplicasH\x00R\x0echangeReplicas\x12-\n" +
-	"\aput_key\x18\f \x01(\v2\x12.varve.cluster.KeyH\x00R\x06putKey\x12\x1e\n" +
+	"\aput_key\x18\f \x01(\v2\x12.varve.cluster.KeyH\x00R\x06putKey\x127\n" +
+	"\tbind_call\x18\xab\x04 \x01(\v2\x17.varve.cluster.BindCallH\x00R\bbindCall\x12\x1e\n" +
 	"\n" +
 	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpochB\x04\n" +
 	"\x02op\"}\n" +
@@ -2203,21 +2355,29 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x03act\x18\x04 \x01(\x0e2\x12.varve.cluster.ActR\x03act\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
-	"\x04home\x18\a \x01(\rR\x04home\"\xda\x01\n" +
+	"\x04home\x18\a \x01(\rR\x04home\"\xef\x01\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12&\n" +
 	"\x0emark_successor\x18\xcd\x01 \x01(\bR\rmarkSuccessor\x12/\n" +
-	"\x13mark_old_successors\x18\xd1\x03 \x01(\bR\x11markOldSuccessors\"Y\n" +
+	"\x13mark_old_successors\x18\xd1\x03 \x01(\bR\x11markOldSuccessors\x12\x13\n" +
+	"\x04call\x18\xab\x04 \x01(\fR\x04call\"2\n" +
+	"\bBindCall\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\fR\x04call\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x1b\n" +
+	"\tBoundCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"t\n" +
 	"\x0fDeleteNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
-	"\ttombstone\x18\x02 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\"n\n" +
+	"\ttombstone\x18\x02 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\x12\x19\n" +
+	"\aretried\x18\xab\x04 \x01(\fR\aretried\"\x85\x01\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
-	"\x04disk\x18\x03 \x01(\v2\x13.varve.cluster.DiskR\x04disk*R\n" +
+	"\x04disk\x18\x03 \x01(\v2\x13.varve.cluster.DiskR\x04disk\x12\x15\n" +
+	"\x05bound\x18\xab\x04 \x01(\x06R\x05bound*R\n" +
 	"\x05Stage\x12\x0f\n" +
 	"\vSTAGE_VOTER\x10\x00\x12\x11\n" +
 	"\rSTAGE_LEARNER\x10\x01\x12\x12\n" +
@@ -2250,7 +2410,7 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
@@ -2272,45 +2432,48 @@ var file_clusterpb_cluster_proto_goTypes = []any{
 	(*ChangeReplicas)(nil),   // 17: varve.cluster.ChangeReplicas
 	(*ReplicaChange)(nil),    // 18: varve.cluster.ReplicaChange
 	(*CreateNamespace)(nil),  // 19: varve.cluster.CreateNamespace
-	(*DeleteNamespace)(nil),  // 20: varve.cluster.DeleteNamespace
-	(*Result)(nil),           // 21: varve.cluster.Result
-	(*varvepb.Settings)(nil), // 22: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 23: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 24: varve.v1.Error
+	(*BindCall)(nil),         // 20: varve.cluster.BindCall
+	(*BoundCall)(nil),        // 21: varve.cluster.BoundCall
+	(*DeleteNamespace)(nil),  // 22: varve.cluster.DeleteNamespace
+	(*Result)(nil),           // 23: varve.cluster.Result
+	(*varvepb.Settings)(nil), // 24: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 25: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 26: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
 	5,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	22, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	24, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
 	10, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
 	8,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
 	9,  // 4: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
 	0,  // 5: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	23, // 6: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	25, // 6: varve.cluster.Key.grants:type_name -> varve.v1.Grant
 	2,  // 7: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
 	7,  // 8: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
 	8,  // 9: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
 	11, // 10: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
 	3,  // 11: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
 	19, // 12: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	20, // 13: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	22, // 13: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
 	14, // 14: varve.cluster.Command.join:type_name -> varve.cluster.Join
 	15, // 15: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
 	16, // 16: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
 	17, // 17: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
 	11, // 18: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	2,  // 19: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	18, // 20: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	3,  // 21: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 22: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	22, // 23: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	10, // 24: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	24, // 25: varve.cluster.Result.error:type_name -> varve.v1.Error
-	6,  // 26: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 19: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	2,  // 20: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	18, // 21: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	3,  // 22: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 23: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	24, // 24: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	10, // 25: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	26, // 26: varve.cluster.Result.error:type_name -> varve.v1.Error
+	6,  // 27: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -2326,6 +2489,7 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_RemoveNode)(nil),
 		(*Command_ChangeReplicas)(nil),
 		(*Command_PutKey)(nil),
+		(*Command_BindCall)(nil),
 	}
 	file_clusterpb_cluster_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
@@ -2334,7 +2498,7 @@ func file_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

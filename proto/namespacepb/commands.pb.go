@@ -329,6 +329,7 @@ type Command struct {
 	//	*Command_Raised
 	//	*Command_Relieve
 	//	*Command_Vouch
+	//	*Command_Fence
 	//	*Command_Batch
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -598,6 +599,15 @@ func (x *Command) GetVouch() *Vouch {
 	return nil
 }
 
+func (x *Command) GetFence() *Turn {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Fence); ok {
+			return x.Fence
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBatch() *Batch {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Batch); ok {
@@ -701,6 +711,11 @@ type Command_Vouch struct {
 	Vouch *Vouch `protobuf:"bytes,165,opt,name=vouch,proto3,oneof"`
 }
 
+type Command_Fence struct {
+	// Shuts out this attempt and all earlier ones. Its outcome is `replayed` if one has been applied.
+	Fence *Turn `protobuf:"bytes,555,opt,name=fence,proto3,oneof"`
+}
+
 type Command_Batch struct {
 	// Each of its commands has an ID of its own.
 	Batch *Batch `protobuf:"bytes,31,opt,name=batch,proto3,oneof"`
@@ -749,6 +764,8 @@ func (*Command_Raised) isCommand_Op() {}
 func (*Command_Relieve) isCommand_Op() {}
 
 func (*Command_Vouch) isCommand_Op() {}
+
+func (*Command_Fence) isCommand_Op() {}
 
 func (*Command_Batch) isCommand_Op() {}
 
@@ -2285,9 +2302,11 @@ func (x *TellStores) GetStores() []*Store {
 }
 
 type Seal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IfEmpty       bool                   `protobuf:"varint,1,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
-	IfNoHistory   bool                   `protobuf:"varint,430,opt,name=if_no_history,json=ifNoHistory,proto3" json:"if_no_history,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IfEmpty     bool                   `protobuf:"varint,1,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	IfNoHistory bool                   `protobuf:"varint,430,opt,name=if_no_history,json=ifNoHistory,proto3" json:"if_no_history,omitempty"`
+	// If it is refused, this is fenced.
+	Turn          *Turn `protobuf:"bytes,555,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2334,6 +2353,13 @@ func (x *Seal) GetIfNoHistory() bool {
 		return x.IfNoHistory
 	}
 	return false
+}
+
+func (x *Seal) GetTurn() *Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
 }
 
 type Result struct {
@@ -5667,7 +5693,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12&\n" +
 	"\x0eshort_searches\x18\xb4\x03 \x01(\bR\rshortSearches\x12(\n" +
 	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\x12(\n" +
-	"\x0fheeds_fallbacks\x18\xe5\x03 \x01(\bR\x0eheedsFallbacks\"\xda\v\n" +
+	"\x0fheeds_fallbacks\x18\xe5\x03 \x01(\bR\x0eheedsFallbacks\"\x8a\f\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5697,6 +5723,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
 	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12.\n" +
+	"\x05fence\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnH\x00R\x05fence\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
 	"\x02op\"\xdb\x04\n" +
 	"\x06Commit\x121\n" +
@@ -5818,10 +5845,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"TellStores\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
-	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"F\n" +
+	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"r\n" +
 	"\x04Seal\x12\x19\n" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
-	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\"\xa4\x05\n" +
+	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
+	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\xa4\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -6224,39 +6252,40 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	nil,                                      // 64: varve.namespace.TakeInventory.CheckedEntry
 	(*varvepb.RequestId)(nil),                // 65: varve.v1.RequestId
 	(*varvepb.Settings)(nil),                 // 66: varve.v1.Settings
-	(*blockpb.Pack)(nil),                     // 67: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 68: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 69: varve.v1.Error
-	(*Attempt)(nil),                          // 70: varve.namespace.Attempt
-	(Transaction_Kind)(0),                    // 71: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 72: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 73: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 74: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 75: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 76: varve.block.Block
-	(*Object)(nil),                           // 77: varve.namespace.Object
-	(Reuse)(0),                               // 78: varve.namespace.Reuse
-	(*Store)(nil),                            // 79: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 80: varve.v1.Outcome
-	(*Lease)(nil),                            // 81: varve.namespace.Lease
-	(*Header)(nil),                           // 82: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 83: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 84: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 85: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 86: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 87: varve.namespace.ListUploads
-	(Detail)(0),                              // 88: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 89: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 90: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 91: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 92: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 93: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 94: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 95: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 96: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 97: varve.namespace.Listing
-	(*Key)(nil),                              // 98: varve.namespace.Key
-	(*varvepb.File)(nil),                     // 99: varve.v1.File
+	(*Turn)(nil),                             // 67: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 68: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 69: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 70: varve.v1.Error
+	(*Attempt)(nil),                          // 71: varve.namespace.Attempt
+	(Transaction_Kind)(0),                    // 72: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 73: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 74: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 75: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 76: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 77: varve.block.Block
+	(*Object)(nil),                           // 78: varve.namespace.Object
+	(Reuse)(0),                               // 79: varve.namespace.Reuse
+	(*Store)(nil),                            // 80: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 81: varve.v1.Outcome
+	(*Lease)(nil),                            // 82: varve.namespace.Lease
+	(*Header)(nil),                           // 83: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 84: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 85: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 86: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 87: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 88: varve.namespace.ListUploads
+	(Detail)(0),                              // 89: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 90: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 91: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 92: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 93: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 94: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 95: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 96: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 97: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 98: varve.namespace.Listing
+	(*Key)(nil),                              // 99: varve.namespace.Key
+	(*varvepb.File)(nil),                     // 100: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
 	65,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
@@ -6285,128 +6314,130 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	17,  // 23: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
 	18,  // 24: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
 	8,   // 25: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
-	5,   // 26: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	20,  // 27: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	67,  // 28: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	68,  // 29: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	69,  // 30: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	70,  // 31: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	67,  // 32: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 33: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	71,  // 34: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	72,  // 35: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	68,  // 36: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	69,  // 37: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	69,  // 38: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	67,  // 39: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	73,  // 40: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	14,  // 41: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	73,  // 42: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	74,  // 43: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	74,  // 44: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	53,  // 45: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	75,  // 46: varve.namespace.Change.change:type_name -> varve.v1.Change
-	76,  // 47: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	77,  // 48: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	78,  // 49: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	79,  // 50: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	69,  // 51: varve.namespace.Result.error:type_name -> varve.v1.Error
-	80,  // 52: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	29,  // 53: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	28,  // 54: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	81,  // 55: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	82,  // 56: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	28,  // 57: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	83,  // 58: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	34,  // 59: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	35,  // 60: varve.namespace.Query.list:type_name -> varve.namespace.List
-	55,  // 61: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	56,  // 62: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	57,  // 63: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	36,  // 64: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	37,  // 65: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	38,  // 66: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	41,  // 67: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	42,  // 68: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	43,  // 69: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	49,  // 70: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	52,  // 71: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	84,  // 72: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	85,  // 73: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	86,  // 74: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	87,  // 75: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	32,  // 76: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	39,  // 77: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	61,  // 78: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	31,  // 79: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	67,  // 80: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	44,  // 81: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	88,  // 82: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	76,  // 83: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 84: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 85: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	65,  // 86: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	73,  // 87: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	73,  // 88: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	67,  // 89: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 90: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	73,  // 91: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	67,  // 92: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	73,  // 93: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	47,  // 94: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	45,  // 95: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	62,  // 96: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	67,  // 97: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	66,  // 98: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	73,  // 99: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	83,  // 100: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	45,  // 101: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	66,  // 102: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	73,  // 103: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	73,  // 104: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	66,  // 105: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	51,  // 106: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	63,  // 107: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	67,  // 108: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	64,  // 109: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	53,  // 110: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	79,  // 111: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	69,  // 112: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	59,  // 113: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	89,  // 114: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	90,  // 115: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	91,  // 116: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	60,  // 117: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	92,  // 118: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	93,  // 119: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	94,  // 120: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 121: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	44,  // 122: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	95,  // 123: varve.namespace.Answer.places:type_name -> varve.block.Place
-	50,  // 124: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	54,  // 125: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	96,  // 126: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	48,  // 127: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	97,  // 128: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	46,  // 129: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	33,  // 130: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	40,  // 131: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	98,  // 132: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	99,  // 133: varve.namespace.Located.file:type_name -> varve.v1.File
-	95,  // 134: varve.namespace.Located.places:type_name -> varve.block.Place
-	77,  // 135: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	76,  // 136: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	95,  // 137: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	83,  // 138: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	66,  // 139: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	83,  // 140: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	70,  // 141: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	95,  // 142: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	143, // [143:143] is the sub-list for method output_type
-	143, // [143:143] is the sub-list for method input_type
-	143, // [143:143] is the sub-list for extension type_name
-	143, // [143:143] is the sub-list for extension extendee
-	0,   // [0:143] is the sub-list for field type_name
+	67,  // 26: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	5,   // 27: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	20,  // 28: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	68,  // 29: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	69,  // 30: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	70,  // 31: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	71,  // 32: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	68,  // 33: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 34: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	72,  // 35: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	73,  // 36: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	69,  // 37: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	70,  // 38: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	70,  // 39: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	68,  // 40: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	74,  // 41: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	14,  // 42: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	74,  // 43: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	75,  // 44: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	75,  // 45: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	53,  // 46: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	76,  // 47: varve.namespace.Change.change:type_name -> varve.v1.Change
+	77,  // 48: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	78,  // 49: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	79,  // 50: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	80,  // 51: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	67,  // 52: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	70,  // 53: varve.namespace.Result.error:type_name -> varve.v1.Error
+	81,  // 54: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	29,  // 55: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	28,  // 56: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	82,  // 57: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	83,  // 58: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	28,  // 59: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	84,  // 60: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	34,  // 61: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	35,  // 62: varve.namespace.Query.list:type_name -> varve.namespace.List
+	55,  // 63: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	56,  // 64: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	57,  // 65: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	36,  // 66: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	37,  // 67: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	38,  // 68: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	41,  // 69: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	42,  // 70: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	43,  // 71: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	49,  // 72: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	52,  // 73: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	85,  // 74: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	86,  // 75: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	87,  // 76: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	88,  // 77: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	32,  // 78: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	39,  // 79: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	61,  // 80: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	31,  // 81: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	68,  // 82: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	44,  // 83: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	89,  // 84: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	77,  // 85: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 86: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 87: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	65,  // 88: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	74,  // 89: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	74,  // 90: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	68,  // 91: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 92: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	74,  // 93: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	68,  // 94: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	74,  // 95: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	47,  // 96: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	45,  // 97: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	62,  // 98: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	68,  // 99: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	66,  // 100: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	74,  // 101: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	84,  // 102: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	45,  // 103: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	66,  // 104: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	74,  // 105: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	74,  // 106: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	66,  // 107: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	51,  // 108: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	63,  // 109: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	68,  // 110: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	64,  // 111: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	53,  // 112: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	80,  // 113: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	70,  // 114: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	59,  // 115: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	90,  // 116: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	91,  // 117: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	92,  // 118: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	60,  // 119: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	93,  // 120: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	94,  // 121: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	95,  // 122: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 123: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	44,  // 124: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	96,  // 125: varve.namespace.Answer.places:type_name -> varve.block.Place
+	50,  // 126: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	54,  // 127: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	97,  // 128: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	48,  // 129: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	98,  // 130: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	46,  // 131: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	33,  // 132: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	40,  // 133: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	99,  // 134: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	100, // 135: varve.namespace.Located.file:type_name -> varve.v1.File
+	96,  // 136: varve.namespace.Located.places:type_name -> varve.block.Place
+	78,  // 137: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	77,  // 138: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	96,  // 139: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	84,  // 140: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	66,  // 141: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	84,  // 142: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	71,  // 143: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	96,  // 144: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	145, // [145:145] is the sub-list for method output_type
+	145, // [145:145] is the sub-list for method input_type
+	145, // [145:145] is the sub-list for extension type_name
+	145, // [145:145] is the sub-list for extension extendee
+	0,   // [0:145] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -6439,6 +6470,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Raised)(nil),
 		(*Command_Relieve)(nil),
 		(*Command_Vouch)(nil),
+		(*Command_Fence)(nil),
 		(*Command_Batch)(nil),
 	}
 	file_namespacepb_commands_proto_msgTypes[2].OneofWrappers = []any{}

@@ -77,9 +77,11 @@ func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
 }
 
 type Header struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Head     uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
-	LoggedMs uint64                 `protobuf:"varint,2,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by the seal: the latest calls that were retried here, whose earlier attempts a successor must refuse.
+	Retried  []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
+	Head     uint64 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	LoggedMs uint64 `protobuf:"varint,2,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
 	// Outcomes of requests born before this have been dropped.
 	FloorMs  uint64            `protobuf:"varint,3,opt,name=floor_ms,json=floorMs,proto3" json:"floor_ms,omitempty"`
 	Settings *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -199,6 +201,13 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
 	return file_namespacepb_rows_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Header) GetRetried() []byte {
+	if x != nil {
+		return x.Retried
+	}
+	return nil
 }
 
 func (x *Header) GetHead() uint64 {
@@ -2905,7 +2914,10 @@ type Key struct {
 	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// For a call: the attempt that succeeded.
-	Attempt       *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Under a Turn's name: no attempt up to this number may be applied any more, and whether any has been.
+	Fenced        uint32 `protobuf:"varint,555,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Applied       bool   `protobuf:"varint,556,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2961,6 +2973,20 @@ func (x *Key) GetAttempt() *Attempt {
 	return nil
 }
 
+func (x *Key) GetFenced() uint32 {
+	if x != nil {
+		return x.Fenced
+	}
+	return 0
+}
+
+func (x *Key) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
+}
+
 // Attempt is what tells one attempt at a call from another.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2970,7 +2996,9 @@ type Attempt struct {
 	// It is no retry, and other writers may have the same names for their calls. So it does not repeat another such attempt.
 	First bool `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	// Unless both have this, and it is the same: a first attempt's date, if its writer's HTTP library may send it again as it is.
-	ResentAs      string `protobuf:"bytes,3,opt,name=resent_as,json=resentAs,proto3" json:"resent_as,omitempty"`
+	ResentAs string `protobuf:"bytes,3,opt,name=resent_as,json=resentAs,proto3" json:"resent_as,omitempty"`
+	// Entries up to format 3.10 lack this.
+	Turn          *Turn `protobuf:"bytes,555,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3026,12 +3054,75 @@ func (x *Attempt) GetResentAs() string {
 	return ""
 }
 
+func (x *Attempt) GetTurn() *Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
+}
+
+// Turn is an attempt's place among those of its call.
+type Turn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unlike a call's name, it is known from the request's head, before anything has been read or found.
+	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The first attempt has 1.
+	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Turn) Reset() {
+	*x = Turn{}
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Turn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Turn) ProtoMessage() {}
+
+func (x *Turn) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Turn.ProtoReflect.Descriptor instead.
+func (*Turn) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Turn) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Turn) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x83\x0f\n" +
-	"\x06Header\x12\x12\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x9e\x0f\n" +
+	"\x06Header\x12\x19\n" +
+	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
 	"\bfloor_ms\x18\x03 \x01(\x04R\afloorMs\x12.\n" +
@@ -3306,15 +3397,21 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04used\x18\x1f \x01(\bR\x04used\"@\n" +
 	"\bOutcomes\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\fR\brequests\x12\x18\n" +
-	"\aresults\x18\x02 \x03(\fR\aresults\"v\n" +
+	"\aresults\x18\x02 \x03(\fR\aresults\"\xaa\x01\n" +
 	"\x03Key\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
-	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\"R\n" +
+	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12\x17\n" +
+	"\x06fenced\x18\xab\x04 \x01(\rR\x06fenced\x12\x19\n" +
+	"\aapplied\x18\xac\x04 \x01(\bR\aapplied\"~\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\x1b\n" +
-	"\tresent_as\x18\x03 \x01(\tR\bresentAsB6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
+	"\tresent_as\x18\x03 \x01(\tR\bresentAs\x12*\n" +
+	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"2\n" +
+	"\x04Turn\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06numberB6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_rows_proto_rawDescOnce sync.Once
@@ -3329,7 +3426,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -3360,54 +3457,56 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Outcomes)(nil),              // 26: varve.namespace.Outcomes
 	(*Key)(nil),                   // 27: varve.namespace.Key
 	(*Attempt)(nil),               // 28: varve.namespace.Attempt
-	(*varvepb.Settings)(nil),      // 29: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 30: varve.block.PackId
-	(*blockpb.Block)(nil),         // 31: varve.block.Block
-	(*Object)(nil),                // 32: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 33: varve.block.Pack
-	(*varvepb.Error)(nil),         // 34: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 35: varve.v1.CommitOptions
-	(*Upload)(nil),                // 36: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 37: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 38: varve.v1.RequestId
-	(*Completion)(nil),            // 39: varve.namespace.Completion
+	(*Turn)(nil),                  // 29: varve.namespace.Turn
+	(*varvepb.Settings)(nil),      // 30: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 31: varve.block.PackId
+	(*blockpb.Block)(nil),         // 32: varve.block.Block
+	(*Object)(nil),                // 33: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 34: varve.block.Pack
+	(*varvepb.Error)(nil),         // 35: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 36: varve.v1.CommitOptions
+	(*Upload)(nil),                // 37: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 38: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 39: varve.v1.RequestId
+	(*Completion)(nil),            // 40: varve.namespace.Completion
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	29, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	30, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	2,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
-	30, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	31, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
-	32, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
-	30, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	33, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	33, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	31, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	31, // 2: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	32, // 3: varve.namespace.File.blocks:type_name -> varve.block.Block
+	33, // 4: varve.namespace.File.object:type_name -> varve.namespace.Object
+	31, // 5: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	34, // 6: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	34, // 7: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	32, // 8: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	11, // 9: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	12, // 10: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	11, // 11: varve.namespace.Pin.version:type_name -> varve.namespace.Version
 	18, // 12: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 13: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
 	21, // 14: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	34, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	35, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	36, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	32, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	35, // 15: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	36, // 16: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	37, // 17: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	33, // 18: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
 	28, // 19: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
 	19, // 20: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
 	20, // 21: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	37, // 22: varve.namespace.Job.change:type_name -> varve.v1.Change
+	38, // 22: varve.namespace.Job.change:type_name -> varve.v1.Change
 	22, // 23: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	38, // 24: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	37, // 25: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	39, // 24: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	38, // 25: varve.namespace.Waiter.change:type_name -> varve.v1.Change
 	3,  // 26: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	34, // 27: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	39, // 28: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	35, // 27: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	40, // 28: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
 	28, // 29: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	29, // 30: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -3423,7 +3522,7 @@ func file_namespacepb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

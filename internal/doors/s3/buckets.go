@@ -69,30 +69,48 @@ func (r *request) createBucket() error {
 	if len(configuration.Others) > 0 {
 		return notImplemented("a bucket's %.80s", configuration.Others[0].XMLName.Local)
 	}
-	if err := r.checkBucket(r.location); !errs.Is(err, errs.NotFound) || r.ref != "" {
+	// The root must hear of a retry that finds the bucket there, or an earlier attempt could bring it back after its deletion.
+	absent := r.checkBucket(r.location)
+	if r.ref != "" || !errs.Is(absent, errs.NotFound) && (absent != nil || !r.isRetry()) {
+		return absent
+	}
+	if err := r.caller.May(r.ctx, access.Admin, r.namespace); absent == nil && errs.Is(err, errs.Denied) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if err := r.caller.May(r.ctx, access.Admin, r.namespace); err != nil {
-		return err
-	}
-	_, err := r.gateway.CreateNamespace(r.ctx, &varvepb.CreateNamespaceRequest{Name: r.namespace})
-	if errs.Is(err, errs.Conflict) && r.checkBucket(r.location) != nil {
+	switch err := r.gateway.CreateBucket(r.ctx, r.namespace, r.requestName()); {
+	case errs.Is(err, errs.Conflict) && r.checkBucket(r.location) != nil:
+		r.final = true
 		return refusal(http.StatusConflict, "BucketAlreadyExists", "%s", errs.From(err, "").Message)
-	} else if errs.Is(err, errs.Conflict) {
+	case errs.Is(err, errs.Conflict):
 		return nil // Another request was first.
+	case err == nil && r.sharesIDs() && errs.Is(r.checkBucket(r.location), errs.NotFound):
+		return errWhoseCall()
+	default:
+		return err
 	}
-	return err
 }
 
 func (r *request) deleteBucket() error {
 	if r.ref != "" {
 		return notImplemented("ending a transaction or a branch; use `varve txn` or `varve branch`")
 	}
-	_, err := r.gateway.DeleteNamespace(r.ctx, &varvepb.DeleteNamespaceRequest{Name: r.namespace, IfEmpty: true})
-	if errs.Is(err, errs.Conflict) {
+	err := r.gateway.DeleteBucket(r.ctx, r.namespace, r.requestName(), r.turn())
+	r.final = errs.Is(err, errs.Conflict) || errs.Is(err, errs.NotFound)
+	switch {
+	case errs.Is(err, errs.Conflict):
 		return refusal(http.StatusConflict, "BucketNotEmpty", "%s", errs.From(err, "").Message)
+	case (err == nil || r.final) && r.sharesIDs() && r.requestName() != nil && r.nameIsTaken():
+		return errWhoseCall()
 	}
 	return r.noContent(err)
+}
+
+// nameIsTaken is true too if that cannot be told.
+func (r *request) nameIsTaken() bool {
+	r.keepTo(0)
+	return !errs.Is(r.checkBucket(r.location), errs.NotFound)
 }
 
 func (r *request) noContent(err error) error {

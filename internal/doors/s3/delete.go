@@ -56,7 +56,7 @@ func (r *request) deleteObject() error {
 		Key: r.key, VersionId: r.query.Get("versionId"),
 		ETag: r.Header.Get("If-Match"), LastModifiedTime: r.Header.Get("X-Amz-If-Match-Last-Modified-Time"), Size: r.Header.Get("X-Amz-If-Match-Size"),
 	}
-	version, err := r.deleteOnce([]*deletion{d})
+	version, err := r.deleteOrFence([]*deletion{d})
 	if version != 0 {
 		r.setVersionID(headerVersionID, version)
 		r.w.Header().Set("X-Amz-Delete-Marker", "true")
@@ -86,7 +86,7 @@ func (r *request) deleteObjects() error {
 		return err
 	}
 	defer release()
-	version, err := r.deleteOnce(asked.Deletions)
+	version, err := r.deleteOrFence(asked.Deletions)
 	if err != nil {
 		return err
 	}
@@ -107,6 +107,14 @@ func (r *request) deleteObjects() error {
 }
 
 func (d *deletion) conditional() bool { return d.VersionId+d.ETag+d.LastModifiedTime+d.Size != "" }
+
+// deleteOrFence fences a call that has succeeded by finding nothing to delete.
+func (r *request) deleteOrFence(deletions []*deletion) (version uint64, err error) {
+	if version, err = r.deleteOnce(deletions); err == nil && r.outcome == nil && !r.final {
+		err = r.fence("there was nothing to delete")
+	}
+	return version, err
+}
 
 // deleteOnce gives a repeat the first answer, although the conditions have been held against other objects by then.
 func (r *request) deleteOnce(deletions []*deletion) (version uint64, err error) {
@@ -140,6 +148,7 @@ func (r *request) deleteOnce(deletions []*deletion) (version uint64, err error) 
 	for i, place := range earlier.Attempt.Reply {
 		deletions[i].refusal = refusals[place]
 	}
+	r.final = true
 	return earlier.Version, nil
 }
 

@@ -120,11 +120,12 @@ func (r *request) uploadPart() error {
 	return err
 }
 
-func (r *request) abortUpload() error {
+func (r *request) abortUpload() (err error) {
+	defer func() { r.final = err != nil && translate(err).StatusCode() == http.StatusNotFound }() // An upload never comes back.
 	if _, err := r.readUpload(&pb.ListParts{}); err != nil {
 		return err
 	}
-	_, err := r.gateway.AbortTransaction(r.ctx, &varvepb.TransactionRequest{Namespace: r.namespace, Transaction: r.uploadID()})
+	_, err = r.gateway.AbortTransaction(r.ctx, &varvepb.TransactionRequest{Namespace: r.namespace, Transaction: r.uploadID()})
 	return r.noContent(r.explainUpload(err))
 }
 

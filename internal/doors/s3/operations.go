@@ -30,6 +30,17 @@ type operation struct {
 	serve      func(*request) error
 }
 
+// publishes reports whether the operation writes or deletes objects or parts.
+func (op *operation) publishes() bool {
+	switch op.method {
+	case http.MethodPut:
+		return op.on == object
+	case http.MethodPost:
+		return op.selector != "uploads"
+	}
+	return op.method == http.MethodDelete && op.on == object && op.selector == ""
+}
+
 func operations() []operation {
 	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
 	listing := func(more ...string) []string { return append(more, "prefix", "delimiter", "encoding-type") }

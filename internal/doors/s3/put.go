@@ -31,6 +31,10 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 		size = b.size
 	}
 	to := gateway.Destination{Namespace: r.namespace, Transaction: transaction, Call: r.call(changes[0].Object), Attempt: r.attempt()}
+	if turn := r.turn(); turn != nil {
+		to.Attempt = cmp.Or(to.Attempt, &pb.Attempt{})
+		to.Attempt.Turn = turn
+	}
 	p, err := r.gateway.Begin(r.ctx, to, size)
 	if err != nil {
 		return 0, err

@@ -102,6 +102,9 @@ type request struct {
 	keep  func(first *pb.Object) []byte
 	// outcome is set once the log has taken its write, or found it to be a repeat.
 	outcome *varvepb.Outcome
+	// mayFence is set once the caller is known to have the right to a write whose attempts the log can shut out. final is set
+	// once no other attempt can make the answer untrue.
+	mayFence, final bool
 	// oldSuccessor is what the map says of the namespace that was last searched for.
 	searched     *clusterpb.Namespace
 	oldSuccessor bool
@@ -126,7 +129,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		}
 	}()
 	if err := r.serve(); err != nil {
-		WriteError(r.w, req, err)
+		WriteError(r.w, req, r.refuseCall(err))
 	}
 }
 
@@ -171,6 +174,7 @@ func (r *request) authorize(op *operation) error {
 	if err := allowed(); err != nil || op.right == access.Read {
 		return err
 	}
+	r.mayFence = op.publishes()
 	if r.ref == "" || names.IsTransaction(r.ref) {
 		return nil
 	}

@@ -52,7 +52,7 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	}
 	delta.Namespaces = append(delta.Namespaces, &clusterpb.Namespace{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
-		Successor: successor,
+		Successor: successor, Retried: takeRetried(batch, create.Name),
 	})
 	m.change(batch, delta)
 	return nil
@@ -115,7 +115,8 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 		return nil
 	}
 	deleted := known.CloneVT()
-	deleted.Tombstone, deleted.ReplicaSet = deletion.Tombstone, nil
+	deleted.Tombstone, deleted.ReplicaSet, deleted.Retried = deletion.Tombstone, nil, nil
+	leaveRetried(batch, known.Name, slices.Concat(deletion.Retried, known.Retried))
 	m.change(batch, &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{deleted}, Keys: m.state.withoutGrants(known.Name)})
 	return nil
 }

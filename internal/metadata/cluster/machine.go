@@ -20,6 +20,8 @@ const (
 	homeTable      = 'o' // home ID → Home
 	archiveTable   = 'a' // namespace ID → Namespace, whose tombstone has left the map
 	retiredTable   = 'r' // name → Tombstone, for those of them whose names are retired
+	callTable      = 'c' // span of the log, name of a call → BoundCall
+	retriedTable   = 'f' // name → Namespace with only `retried`, until the name is given again
 )
 
 func nodeKey(id uint32) []byte      { return binary.BigEndian.AppendUint32([]byte{nodeTable}, id) }
@@ -104,13 +106,19 @@ func readTable[R any, P interface {
 }
 
 // Apply runs a marshalled clusterpb.Command and returns a *clusterpb.Result. A refusal changes nothing.
-func (m *Machine) Apply(batch *tables.Batch, _ uint64, encoded []byte) any {
+func (m *Machine) Apply(batch *tables.Batch, index uint64, encoded []byte) any {
 	result := &clusterpb.Result{}
 	command := &clusterpb.Command{}
 	if err := command.UnmarshalVT(encoded); err != nil {
 		result.Error = errs.New(errs.Invalid, "the root cannot read the command: %v", err)
 	}
-	if result.Error == nil {
+	switch {
+	case result.Error != nil:
+	case command.GetBindCall() != nil:
+		result.Bound = m.bindCall(batch, index, command.GetBindCall())
+	case len(command.GetCreateNamespace().GetCall()) > 0:
+		result.Error = m.createOnce(batch, index, command.GetCreateNamespace())
+	default:
 		result.Disk, result.Error = m.run(batch, command)
 	}
 	result.Epoch = m.state.epoch

@@ -21,7 +21,7 @@ func fitsCommand(result *pb.Result, command *pb.Command) bool {
 		return false
 	case result.Error != nil:
 		return true
-	case command.Request != nil || command.GetBegin() != nil:
+	case command.Request != nil || command.GetBegin() != nil || command.GetFence() != nil:
 		return result.Outcome != nil
 	case command.GetBatch() != nil:
 		commands := command.GetBatch().Commands

@@ -1,8 +1,11 @@
 package namespace
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -52,19 +55,119 @@ func mayRepeat(attempt, earlier *pb.Attempt) bool {
 	return !attempt.GetFirst() || !earlier.GetFirst() || attempt.ResentAs != "" && attempt.ResentAs == earlier.ResentAs
 }
 
-// replayCall answers a write whose call has already succeeded, and is nil for any other.
+// replayCall answers a write whose call has already succeeded, or that has been fenced. It is nil for any other.
 func (s step) replayCall(c call) *pb.Result {
 	if done := c.find(s.rows, s.header); done != nil {
+		s.noteRetry(c.attempt.GetTurn())
 		return replayed(done.Version)
 	}
-	return nil
+	return s.refuseFenced(c.attempt.GetTurn())
 }
 
 // recordCall follows a write that was applied. In a transaction it has no version.
 func (s step) recordCall(c call, version uint64) {
+	if turn := c.attempt.GetTurn(); turn != nil {
+		row := s.readTurns(turn)
+		row.Applied = true
+		s.writeTurns(turn, row)
+		c.attempt = c.attempt.CloneVT()
+		c.attempt.Turn = nil
+	}
 	if len(c.name) > 0 {
 		s.batch.Put(callKey(s.header.LoggedMs/callSpanMs, c.name, c.fingerprint), &pb.Key{Version: version, Attempt: c.attempt})
 	}
+}
+
+// A call that is answered without a commit has no such row, and an attempt that its client gave up on may still be on its way.
+// So that answer waits for a fence. It shuts out the attempts up to the one answered, and no later one, since the answer may be lost.
+
+// fence has the outcome "replayed" if it comes too late.
+func (s step) fence(turn *pb.Turn) *pb.Result {
+	row := s.readTurns(turn)
+	row.Fenced = max(row.Fenced, turn.GetNumber())
+	if s.writeTurns(turn, row); row.Applied {
+		return replayed(0)
+	}
+	return succeeded(0)
+}
+
+// refuseFenced is nil if the attempt may go on, as one without a turn may.
+func (s step) refuseFenced(turn *pb.Turn) *pb.Result {
+	if turn == nil || s.readTurns(turn).Fenced < turn.Number {
+		return nil
+	}
+	return failed(errFenced())
+}
+
+func errFenced() error {
+	return errs.New(errs.Unavailable, "this attempt at the call, or a later one, has been answered already; nothing was applied")
+}
+
+func (s step) readTurns(turn *pb.Turn) *pb.Key {
+	row, now := &pb.Key{}, s.header.LoggedMs/callSpanMs
+	if !s.rows.Get(turnsKey(now, turn), row) && now > 0 {
+		s.rows.Get(turnsKey(now-1, turn), row)
+	}
+	return row
+}
+
+func (s step) writeTurns(turn *pb.Turn, row *pb.Key) {
+	s.batch.Put(turnsKey(s.header.LoggedMs/callSpanMs, turn), row)
+	s.noteRetry(turn)
+}
+
+func turnsKey(span uint64, turn *pb.Turn) []byte {
+	return callKey(span, turn.GetName(), []byte("turns"))
+}
+
+// The calls that were retried also have rows that lie together, so that a seal can list them for the name's next owner. Each is
+// listed as half of a digest, and the number of its latest attempt.
+const (
+	halfBytes    = NonceBytes / 2
+	retriedBytes = halfBytes + 4
+	maxRetried   = 512
+)
+
+func retriedPrefix(span uint64) []byte {
+	return numberTextKey(tableCalls, span, make([]byte, halfBytes))
+}
+
+func halfOf(turn *pb.Turn) []byte { return digestOf(turn.GetName())[:halfBytes] }
+
+func (s step) noteRetry(turn *pb.Turn) {
+	if turn.GetNumber() > 1 {
+		key, row := append(retriedPrefix(s.header.LoggedMs/callSpanMs), halfOf(turn)...), &pb.Key{}
+		s.rows.Get(key, row)
+		s.batch.Put(key, &pb.Key{Fenced: max(row.Fenced, turn.Number)})
+	}
+}
+
+// listRetried begins with the present span.
+func (s step) listRetried() (list []byte) {
+	now := s.header.LoggedMs / callSpanMs
+	for back := range min(now, 1) + 1 {
+		rows := s.rows.ScanPrefix(retriedPrefix(now - back))
+		for ; rows.Valid() && len(list) < maxRetried*retriedBytes; rows.Next() {
+			row := &pb.Key{}
+			rows.Read(row)
+			list = binary.BigEndian.AppendUint32(append(list, rows.Key()[len(rows.Key())-halfBytes:]...), row.Fenced)
+		}
+		rows.Close()
+	}
+	return list
+}
+
+// CheckTurn refuses an attempt whose call has come as far in an earlier namespace, which left that list. The turn may be nil.
+func CheckTurn(retried []byte, turn *pb.Turn) error {
+	if len(retried) == 0 || turn == nil {
+		return nil
+	}
+	for half := halfOf(turn); len(retried) >= retriedBytes; retried = retried[retriedBytes:] {
+		if bytes.HasPrefix(retried, half) && turn.Number <= binary.BigEndian.Uint32(retried[halfBytes:]) {
+			return errFenced()
+		}
+	}
+	return nil
 }
 
 // forgetCalls follows a step of logged time.

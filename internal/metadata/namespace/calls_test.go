@@ -3,6 +3,7 @@ package namespace
 import (
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -58,5 +59,35 @@ func TestACallThatKeepsItsReplyIsAppliedOnceWhateverItsChanges(t *testing.T) {
 	b.wantVersion(attempt("", "three"), 1)
 	if kept := b.ask(&pb.Query{Op: &pb.Query_FindCall{FindCall: &pb.FindCall{Call: []byte("mine")}}}).Call; string(kept.GetAttempt().GetReply()) != "one" {
 		t.Errorf("the call has left %v", kept)
+	}
+}
+
+func TestAFenceStopsAnAttemptThatHasSpilledAlreadyAndOutlastsItsSpan(t *testing.T) {
+	b := newRig(t)
+	turn := func(number uint32) *pb.Turn { return &pb.Turn{Name: []byte("mine"), Number: number} }
+	fence := func(number uint32) bool {
+		return b.apply(&pb.Command{Op: &pb.Command_Fence{Fence: turn(number)}}).Outcome.Replayed
+	}
+	attempt := func(number uint32, into string) *pb.Result {
+		command := b.request(three(), put("a", "one"))
+		commit := command.GetCommit()
+		commit.Call, commit.Transaction, commit.Attempt = []byte("mine"), into, &pb.Attempt{Turn: turn(number)}
+		return b.apply(command)
+	}
+	spill := b.beginWith(&pb.Begin{LifeMs: 60_000, Kind: pb.Transaction_KIND_SPILL})
+	b.wantVersion(attempt(1, spill), 0)
+	if fence(2) || fence(1) {
+		t.Error("an attempt that has only spilled counts as applied")
+	}
+	b.wantCode(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: spill}}}).Error, errs.Unavailable)
+	b.nowMs += callSpanMs
+	b.restart()
+	b.wantCode(attempt(2, "").Error, errs.Unavailable)
+	if b.wantVersion(attempt(3, ""), 1); !fence(4) {
+		t.Error("a fence that came too late does not say so")
+	}
+	retried := b.apply(&pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{}}}).Header.Retried
+	if CheckTurn(retried, turn(4)) == nil || CheckTurn(retried, turn(5)) != nil || CheckTurn(retried, &pb.Turn{Name: []byte("another's"), Number: 1}) != nil {
+		t.Errorf("the seal has left %x", retried)
 	}
 }

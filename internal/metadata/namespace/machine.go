@@ -106,6 +106,8 @@ type Progress struct {
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
 	SealIndex   uint64
 	HadSnapshot bool
+	// Retried is left to the next namespace of its name.
+	Retried string
 }
 
 // TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
@@ -123,7 +125,7 @@ func (m *Machine) Progress() Progress {
 	p := Progress{
 		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
-		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, RaisesRechecked: h.RaisesRechecked,
+		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, RaisesRechecked: h.RaisesRechecked, Retried: string(h.Retried),
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.dueMs()
@@ -303,6 +305,8 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 		return s.commitBatch(op.Batch)
 	case *pb.Command_Seal:
 		return s.seal(op.Seal)
+	case *pb.Command_Fence:
+		return s.fence(op.Fence)
 	}
 	return failed(errs.New(errs.Invalid, "that command needs a request ID"))
 }
@@ -336,6 +340,11 @@ func (b budget) spent() bool { return b.used() >= b.until }
 // seal makes the namespace refuse everything from now on, which is what lets the root delete it (rule 5).
 func (s step) seal(seal *pb.Seal) *pb.Result {
 	if s.header.SealIndex == 0 {
+		if refused := s.refuseFenced(seal.GetTurn()); refused != nil {
+			return refused
+		} else if seal.GetTurn() != nil {
+			s.fence(seal.Turn) // In case it is refused.
+		}
 		transactions := 0
 		for _, lease := range s.leases.open {
 			if t := lease.Transaction; t != nil && t.Kind != pb.Transaction_KIND_READ_ONLY && t.Upload == nil {
@@ -353,6 +362,7 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 			return failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", s.header.Head-s.header.Oldest))
 		}
 		s.header.SealIndex = s.index
+		s.rows.Uncounted(func() { s.header.Retried = s.listRetried() })
 	}
 	return &pb.Result{Header: s.header.CloneVT()}
 }

@@ -48,7 +48,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	completed, call := completedBy(commit.Changes), newCall(commit.Call, fingerprint, commit.Attempt)
 	if t.Kind == pb.Transaction_KIND_SPILL {
 		t.Completes, completed = cmp.Or(completed, t.Completes), nil // It is the spill's commit that applies the put.
-		t.Call, t.Attempt, call.name = call.name, call.attempt, nil
+		t.Call, t.Attempt, call.name, call.attempt = call.name, call.attempt, nil, nil
 		t.WatchesCopies = t.WatchesCopies || commit.CopiesHead != nil
 	}
 	if replayed := s.replayCall(call); replayed != nil {

@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"encoding/binary"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+// An S3 call that creates or deletes a bucket gives only a name, and its attempts may come in any order, between which the name
+// may change hands. So the root remembers which namespace each such call means. It has no clock, and keeps a call through the
+// span of its log in which it came, and the next.
+const callSpanEntries = 1 << 18
+
+func callKey(span uint64, call []byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{callTable}, span), call...)
+}
+
+func findCall(batch *tables.Batch, index uint64, call []byte) (id uint64, found bool) {
+	bound, span := &clusterpb.BoundCall{}, index/callSpanEntries
+	found = batch.Get(callKey(span, call), bound) || span > 0 && batch.Get(callKey(span-1, call), bound)
+	return bound.Id, found
+}
+
+func (m *Machine) bindCall(batch *tables.Batch, index uint64, bind *clusterpb.BindCall) uint64 {
+	id, found := findCall(batch, index, bind.Call)
+	if !found {
+		id = m.state.Namespace(bind.Name).GetId()
+		forgetCalls(batch, index)
+		batch.Put(callKey(index/callSpanEntries, bind.Call), &clusterpb.BoundCall{Id: id})
+	}
+	return id
+}
+
+func forgetCalls(batch *tables.Batch, index uint64) {
+	from, to := callKey(0, nil), callKey(max(index/callSpanEntries, 1)-1, nil)
+	old := batch.Scan(from, to)
+	some := old.Valid()
+	if old.Close(); some {
+		batch.DeleteRange(from, to)
+	}
+}
+
+// createOnce succeeds, and does nothing, if another attempt has made the namespace or found one.
+func (m *Machine) createOnce(batch *tables.Batch, index uint64, create *clusterpb.CreateNamespace) *errs.Error {
+	if _, found := findCall(batch, index, create.Call); found {
+		return nil
+	}
+	err := m.createNamespace(batch, create)
+	if m.state.Namespace(create.Name) != nil {
+		m.bindCall(batch, index, &clusterpb.BindCall{Call: create.Call, Name: create.Name})
+	}
+	return err
+}
+
+// A late attempt at a write may also find the name with a new namespace, whose log knows nothing of the retry that was answered.
+// So a namespace's retried calls are left to the next of its name, in whose record every gateway has them.
+
+// maxRetriedBytes holds what one seal leaves. The latest namespace's come first.
+const maxRetriedBytes = 6 << 10
+
+func retriedKey(name string) []byte { return append([]byte{retriedTable}, name...) }
+
+func leaveRetried(batch *tables.Batch, name string, retried []byte) {
+	if len(retried) > 0 {
+		batch.Put(retriedKey(name), &clusterpb.Namespace{Retried: retried[:min(len(retried), maxRetriedBytes)]})
+	}
+}
+
+func takeRetried(batch *tables.Batch, name string) []byte {
+	left := &clusterpb.Namespace{}
+	if batch.Get(retriedKey(name), left) {
+		batch.Delete(retriedKey(name))
+	}
+	return left.Retried
+}
