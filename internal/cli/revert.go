@@ -67,7 +67,7 @@ func (a *app) revert(ctx context.Context, c *client.Client, commit client.Addres
 		return err
 	}
 	if len(r.differences) == 0 {
-		return errs.New(errs.NotFound, "version %d changed nothing at %s, so there is nothing to undo", page.At, head)
+		return errs.New(errs.NotFound, "version %d changed no file at %s, and S3's folder markers are not reverted", page.At, head)
 	}
 	r.versions = make([]uint64, len(r.differences))
 	for i, d := range r.differences {

@@ -670,7 +670,7 @@ type Namespace struct {
 	ReplicaSet *ReplicaSet `protobuf:"bytes,8,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
 	// An earlier namespace had its name, or may have had. It is never unset.
 	Successor bool `protobuf:"varint,205,opt,name=successor,proto3" json:"successor,omitempty"`
-	// What its predecessors' seals have left as `retried`. It never changes, but a tombstone has none.
+	// What its predecessors' seals have left as `retried`. It goes when newer lists need the room, and a tombstone has none.
 	Retried       []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -57,8 +59,12 @@ func (m *Machine) createOnce(batch *tables.Batch, index uint64, create *clusterp
 // A late attempt at a write may also find the name with a new namespace, whose log knows nothing of the retry that was answered.
 // So a namespace's retried calls are left to the next of its name, in whose record every gateway has them.
 
-// maxRetriedBytes holds what one seal leaves. The latest namespace's come first.
-const maxRetriedBytes = 6 << 10
+const (
+	// maxRetriedBytes holds what one seal leaves. The latest namespace's come first.
+	maxRetriedBytes = 6 << 10
+	// maxAllRetriedBytes is for the whole map.
+	maxAllRetriedBytes = 96 << 10
+)
 
 func retriedKey(name string) []byte { return append([]byte{retriedTable}, name...) }
 
@@ -74,4 +80,17 @@ func takeRetried(batch *tables.Batch, name string) []byte {
 		batch.Delete(retriedKey(name))
 	}
 	return left.Retried
+}
+
+// dropOldRetried returns new records, without their lists, for the oldest namespaces that must make room for so many bytes.
+func (m *Map) dropOldRetried(bytes int) (dropped []*clusterpb.Namespace) {
+	holders := slices.DeleteFunc(slices.Clone(m.namespaces), func(ns *clusterpb.Namespace) bool { return len(ns.Retried) == 0 })
+	slices.SortStableFunc(holders, func(a, b *clusterpb.Namespace) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	for _, ns := range holders {
+		if bytes += len(ns.Retried); bytes > maxAllRetriedBytes {
+			ns = ns.CloneVT()
+			ns.Retried, dropped = nil, append(dropped, ns)
+		}
+	}
+	return dropped
 }

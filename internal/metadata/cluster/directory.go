@@ -50,9 +50,13 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 		}
 		delta.ArchivedEpoch = m.archive(batch)
 	}
+	retried := takeRetried(batch, create.Name)
+	if len(retried) > 0 {
+		delta.Namespaces = append(delta.Namespaces, m.state.dropOldRetried(len(retried))...)
+	}
 	delta.Namespaces = append(delta.Namespaces, &clusterpb.Namespace{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
-		Successor: successor, Retried: takeRetried(batch, create.Name),
+		Successor: successor, Retried: retried,
 	})
 	m.change(batch, delta)
 	return nil

@@ -19,6 +19,7 @@ func fullest[M proto.Message](message M, textBytes int) M {
 	for i := range m.Descriptor().Fields().Len() {
 		switch field := m.Descriptor().Fields().Get(i); {
 		case field.IsList():
+		case field.Name() == "retried": // It has a bound for the whole map.
 		case field.Message() != nil:
 			fullest(m.Mutable(field).Message().Interface(), textBytes)
 		default:
@@ -34,6 +35,8 @@ func fullest[M proto.Message](message M, textBytes int) M {
 func TestTheLargestMapFitsOneMessage(t *testing.T) {
 	// A label of 128 bytes or more takes another for its length.
 	const nameBytes, envelopeBytes = 40, 256<<10 + maxAllLabelBytes/128
+	// A list of retried calls has 12 bytes or more, and takes 5 beside those.
+	const retriedBytes = maxAllRetriedBytes * 17 / 12
 	namespace := fullest(&clusterpb.Namespace{}, nameBytes)
 	namespace.Founders, namespace.Replicas, namespace.Tombstone = make([]uint64, rootSize), make([]uint64, maxReplicas), nil
 	namespace.ReplicaSet.Replicas = slices.Repeat([]*clusterpb.Replica{fullest(&clusterpb.Replica{}, 0)}, maxReplicas)
@@ -45,7 +48,7 @@ func TestTheLargestMapFitsOneMessage(t *testing.T) {
 		Nodes:      slices.Repeat([]*clusterpb.Node{fullest(&clusterpb.Node{}, maxAllLabelBytes/maxNodes/5+1)}, maxNodes),
 		Namespaces: slices.Repeat([]*clusterpb.Namespace{namespace}, maxNamespaces),
 	}
-	if t.Logf("it has %d bytes, and a namespace %d", whole.SizeVT(), namespace.SizeVT()); whole.SizeVT()+maxKeysBytes+envelopeBytes > transport.MaxMessageBytes {
+	if t.Logf("it has %d bytes, and a namespace %d", whole.SizeVT(), namespace.SizeVT()); whole.SizeVT()+maxKeysBytes+retriedBytes+envelopeBytes > transport.MaxMessageBytes {
 		t.Fatalf("a message has at most %d", transport.MaxMessageBytes)
 	}
 }

@@ -1,6 +1,9 @@
 package cluster_test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestANamespaceIsASuccessorIfItsNameWasGivenBeforeAndItsEntryAsks(t *testing.T) {
 	r := newRoot(t)
@@ -16,5 +19,27 @@ func TestANamespaceIsASuccessorIfItsNameWasGivenBeforeAndItsEntryAsks(t *testing
 			t.Errorf("%+v: got %v", c, r.cache.Map().Namespace(c.name))
 		}
 		r.expect("", bury(id, 7, false))
+	}
+}
+
+func TestSuccessorsInheritRetriedCallsAndTheOldestListsMakeRoom(t *testing.T) {
+	const successors, listBytes, lists = 20, 6 << 10, 16
+	r := newRoot(t)
+	for i := range uint64(successors) {
+		name, deletion := fmt.Sprint("tiles-", i), bury(100+i, 7, false)
+		deletion.GetDeleteNamespace().Retried = make([]byte, 2*listBytes)
+		r.expect("", create(100+i, name, 0))
+		r.expect("", deletion)
+		r.expect("", create(200+i, name, 0))
+	}
+	r.reopen()
+	for i := range uint64(successors) {
+		want := listBytes
+		if i < successors-lists {
+			want = 0
+		}
+		if got := len(r.cache.Map().NamespaceByID(200 + i).Retried); got != want {
+			t.Errorf("successor %d has %d bytes, want %d", i, got, want)
+		}
 	}
 }

@@ -51,7 +51,7 @@ def revert(client: "Client", at: Address, message: str, author: str, key: str) -
 
     with client.pinned(before):
         if not (kinds := _differences(client, before, after.ref)):
-            raise NotFound(f"version {version} changed nothing at {head}, so there is nothing to undo")
+            raise NotFound(f"version {version} changed no file at {head}, and S3's folder markers are not reverted")
         # The log is asked first, since only it can recognise a repeat under the same key.
         with suppress(Conflict):
             return undo({path: ABSENT if kind == "deleted" else version for path, kind in kinds.items()})

@@ -88,7 +88,7 @@ class VarveFileSystem(AbstractFileSystem):
         if at.path:
             with suppress(NoSuchFile):
                 return {**describe(at, self.client.stat(at)), "name": name}
-        if self._holds_files(at) or not at.path:
+        if self._is_folder(at) or not at.path:
             return folder(name)
         raise NoSuchFile(f"there is nothing at {at}")
 
@@ -106,7 +106,7 @@ class VarveFileSystem(AbstractFileSystem):
         name = self._strip_protocol(path)
         entries = self._list(name, False) if name else [folder(namespace) for namespace in self.client.namespaces()]
         if not entries and "/" in name:
-            entries = [self.info(name)]
+            entries = [entry for entry in [self.info(name)] if entry["type"] == "file"]  # A marked folder may be empty.
         return entries if detail else [entry["name"] for entry in entries]
 
     def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **options: Any) -> Any:
@@ -240,7 +240,7 @@ class VarveFileSystem(AbstractFileSystem):
             return self.rm_file(path)
         with self._bulk() as call:
             if isinstance(path, str) and maxdepth is None and not has_magic(path):
-                found = self._holds_files(self._locate(path))
+                found = self._is_folder(self._locate(path))
                 # A key compares what a transaction asked for, so that must not depend on whether its job has run before.
                 if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
@@ -404,8 +404,8 @@ class VarveFileSystem(AbstractFileSystem):
             self._call.seen.update(_by_name(entries))
         return entries
 
-    def _holds_files(self, at: Address) -> bool:
-        return next(self.client.ls(at.as_folder(), page_size=1), None) is not None
+    def _is_folder(self, at: Address) -> bool:
+        return self.client._is_folder(at.as_folder())
 
     def _type(self, path: str) -> str | None:
         try:
