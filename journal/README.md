@@ -221,6 +221,7 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug new. Each step of the search of a large folder planned its change again](bug-new-long-search-entries.md)
 - [Bug. `varve lost` left out a branch's own files](bug-new-lost-on-a-branch.md)
 - [New bug. A manifest that breaks off can look whole](bug-new-manifest-without-a-length.md)
+- [New bug. A folder that holds only an S3 marker is listed, but does not exist](bug-new-marked-folders.md)
 - [Every mark made every namespace scan all its packs](bug-new-marks-and-scans.md)
 - [New bug. Nodes that could not dial took a led group for an outage](bug-new-no-dials.md)
 - [Bug. A node whose whole disk fails reads can end by itself](bug-new-node-ends-on-failing-reads.md)
@@ -233,6 +234,7 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug. A snapshot could be outrun for ever](bug-new-outrun-snapshot.md)
 - [Bug. The test of overload did not overload a quiet machine](bug-new-overload-test-on-a-quiet-machine.md)
 - [Bug. A write to a branch from far back never ended in a busy namespace](bug-new-overtaken-far-source.md)
+- [Bug. The refusal of an overtaken write did not list the damaged file](bug-new-overtaken-refusal-names-no-path.md)
 - [Bug. A rollback puts back a file that its stores were never asked about](bug-new-overtaken-rollback.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
 - [Bug. A download gave a file's name to another's bytes](bug-new-partial-files.md)
@@ -262,6 +264,7 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug. A gateway that is cut off takes a revoked key](bug-new-revoked-while-cut-off.md)
 - [Bug. A right that was meant for a deleted namespace opened its successor](bug-new-rights-in-a-successor.md)
 - [New bug. A copy of an object onto itself undoes a PUT](bug-new-s3-copy-undoes-a-write.md)
+- [New bug. A late first attempt of an SDK's call deletes a later write, or a whole bucket](bug-new-s3-late-attempts.md)
 - [New bug. An S3 listing mixes two versions](bug-new-s3-listing-mixes-versions.md)
 - [New bug. A presigned URL opens more than was signed](bug-new-s3-presigned-urls.md)
 - [New bug. A conditional PUT is refused because of itself](bug-new-s3-put-refused-by-itself.md)
