@@ -154,7 +154,7 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 				r.setDisputed(mine.index, false)
 			}
 			h.integrity.agreements.Add(1)
-			r.digests.compared.Store(mine.index)
+			r.digests.noteCompared(mine.index)
 			r.awaitSlower(ctx, mine, p)
 			return
 		case proven:
@@ -167,7 +167,7 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 		}
 		// A learner need not wait for a voter that may never catch up. Its rows will count as a copy.
 		if p.pending == 0 || agreed {
-			r.digests.compared.Store(mine.index)
+			r.digests.noteCompared(mine.index)
 		}
 		if p.pending+p.silent == 0 || !sleep(ctx, pause) {
 			return

@@ -121,6 +121,13 @@ func (d *digests) finish(made digest) {
 	}
 }
 
+// noteCompared never goes back: a comparison that was superseded may end after the next.
+func (d *digests) noteCompared(index uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.compared.Store(max(d.compared.Load(), index))
+}
+
 // hash covers what a snapshot would carry: the members, and every row but the replica's own.
 func (h *Host) hash(ctx context.Context, rows *tables.Reader, applied *consensuspb.Applied) ([]byte, error) {
 	shared := applied.CloneVT()
