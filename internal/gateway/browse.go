@@ -60,9 +60,9 @@ func (g *Gateway) Diff(ctx context.Context, r *varvepb.DiffRequest) (*varvepb.Di
 	return answer.GetDiff(), err
 }
 
-// ListLost returns one page of the files that have lost more than their protection covers.
-func (g *Gateway) ListLost(ctx context.Context, r *varvepb.ListLostRequest) (*varvepb.ListLostResponse, error) {
-	answer, err := g.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListLost{ListLost: r}})
+// ListLost returns one page of the files that have lost more than their protection covers. It takes the unmarked nodes as down.
+func (g *Gateway) ListLost(ctx context.Context, r *varvepb.ListLostRequest, unmarked []uint32) (*varvepb.ListLostResponse, error) {
+	answer, err := g.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListLost{ListLost: r}, Unmarked: unmarked})
 	return answer.GetLost(), err
 }
 

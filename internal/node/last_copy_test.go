@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // foundWithStores starts a node that is all but a store, and three that are only stores, which get a copy each of one file.
@@ -115,4 +116,28 @@ func TestOkToStopDoesNotCountOnStoresThatHaveYetToReportTheirStart(t *testing.T)
 		}
 		return strings.Contains(fmt.Sprint(verdict.Reasons), "packs would")
 	})
+}
+
+func TestTheLastCopyIsReadAfterAnotherMachineHasTakenItsNodesName(t *testing.T) {
+	s := newSite(t)
+	head, stores, c := s.foundWithStores()
+	markedDown := func() bool { return s.mapAt(head).NodeNamed("s2").GetDown() }
+	for _, p := range stores {
+		must(t, p.stop())
+	}
+	s.await("the store is marked down", markedDown)
+	other := blank("s2", "c", "n1:1")
+	other.Advertise, other.Roles = "elsewhere:1", []string{"store"}
+	successor := s.start(other)
+	s.await("the other machine has the name", func() bool { return s.mapAt(head).NodeNamed("s2").GetIncarnation() == 2 })
+	must(t, successor.stop())
+	s.await("the other machine is marked down", markedDown)
+
+	old := s.start(stores[2].Config)
+	s.expectEnd(old, "has been replaced by another disk")
+	knownbug.Expect(t, "replaced-elsewhere", strings.Contains(old.err.Error(), "start this disk at elsewhere:1"), "the disk with the last copy does not start at its own address")
+	config := stores[2].Config
+	config.Advertise = other.Advertise
+	s.start(config)
+	s.wantFirstFile(c)
 }

@@ -34,7 +34,7 @@ func (f *front) handOver() {
 	if running := f.running.Load(); running != nil && running.parts.Host != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), handOverGrace)
 		defer cancel()
-		admin.HandOver(ctx, running.parts.Host)
+		admin.HandOver(ctx, running.server)
 	}
 }
 

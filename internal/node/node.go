@@ -190,6 +190,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	if parts.Host != nil {
 		n.manager = replicas.Start(replicas.Config{
 			Net: parts.Net, Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,
+			LowOnRoom: n.server.LowOnRoom,
 		})
 		n.onClose(func() error { n.manager.Close(); return nil })
 		parts.RootSettled = n.manager.RootSettled
@@ -221,7 +222,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		running.clusterMetrics = newClusterMetrics(fleet)
 	}
 	reporter := newReporter(running)
-	admin.Serve(parts.Net, parts.Host, func() bool { return n.witness.Doubts(n.store) }, reporter.report)
+	admin.Serve(parts.Net, n.server, func() bool { return n.witness.Doubts(n.store) }, reporter.report)
 	front.open(running)
 	n.served = true
 	n.Log.Info("serving", "name", identity.Node.Name, "address", n.record.Address, "cluster", identity.ClusterId,

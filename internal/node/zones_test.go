@@ -26,3 +26,19 @@ func TestStatusTellsOfStripesThatAZoneDestroys(t *testing.T) {
 	must(t, err)
 	w.sees("TOO_FEW_ZONES tiles")
 }
+
+// The stores are in zones enough, so only the replicas are at risk.
+func TestStatusTellsOfGroupsWhoseMajorityIsInOneZone(t *testing.T) {
+	w := newWatcher(t, "x", "y")
+	w.seesAllClear()
+	w.add("m4", "m1", "meta", nil)
+	w.until("m4 has joined", func(s client.Status) bool { return s.NodesUp == len(w.nodes) })
+	must(t, w.c.DrainNode(t.Context(), "m3"))
+	w.await("the drained node is removed", func() bool {
+		_, err := w.c.RemoveNode(t.Context(), "m3", client.RemoveOptions{})
+		return err == nil
+	})
+	w.sees("TOO_FEW_ZONES (root), tiles")
+	w.add("m5", "m5", "meta", nil)
+	w.seesAllClear()
+}

@@ -27,7 +27,10 @@ type Replicas struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Its store may lack shards, and the root or the namespaces have not been told yet.
-	StoreInDoubt  bool `protobuf:"varint,85,opt,name=store_in_doubt,json=storeInDoubt,proto3" json:"store_in_doubt,omitempty"`
+	StoreInDoubt bool `protobuf:"varint,85,opt,name=store_in_doubt,json=storeInDoubt,proto3" json:"store_in_doubt,omitempty"`
+	// As in Report.
+	MetaFull      bool `protobuf:"varint,570,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
+	MetaLow       bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +75,20 @@ func (x *Replicas) GetReplicas() []*Replica {
 func (x *Replicas) GetStoreInDoubt() bool {
 	if x != nil {
 		return x.StoreInDoubt
+	}
+	return false
+}
+
+func (x *Replicas) GetMetaFull() bool {
+	if x != nil {
+		return x.MetaFull
+	}
+	return false
+}
+
+func (x *Replicas) GetMetaLow() bool {
+	if x != nil {
+		return x.MetaLow
 	}
 	return false
 }
@@ -175,7 +192,9 @@ type Report struct {
 	// The writes that succeeded at its gateway, by the most that they took in milliseconds.
 	WritesPerSecond map[uint32]float64 `protobuf:"bytes,12,rep,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// Its replicas that take themselves to lead, with no more than their groups, IDs and terms.
-	Leading       []*Replica `protobuf:"bytes,235,rep,name=leading,proto3" json:"leading,omitempty"`
+	Leading []*Replica `protobuf:"bytes,235,rep,name=leading,proto3" json:"leading,omitempty"`
+	// The disk under its log and tables has only the room that is kept for deleting.
+	MetaLow       bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +320,13 @@ func (x *Report) GetLeading() []*Replica {
 	return nil
 }
 
+func (x *Report) GetMetaLow() bool {
+	if x != nil {
+		return x.MetaLow
+	}
+	return false
+}
+
 // Formats are those of a node's directory.
 type Formats struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -358,16 +384,18 @@ var File_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\"b\n" +
+	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\"\x9c\x01\n" +
 	"\bReplicas\x120\n" +
 	"\breplicas\x18\x01 \x03(\v2\x14.varve.fleet.ReplicaR\breplicas\x12$\n" +
-	"\x0estore_in_doubt\x18U \x01(\bR\fstoreInDoubt\"x\n" +
+	"\x0estore_in_doubt\x18U \x01(\bR\fstoreInDoubt\x12\x1c\n" +
+	"\tmeta_full\x18\xba\x04 \x01(\bR\bmetaFull\x12\x1a\n" +
+	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\"x\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\"\xee\x06\n" +
+	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\"\x8a\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fmeta_damaged\x18\x02 \x01(\bR\vmetaDamaged\x12\x1f\n" +
@@ -383,7 +411,8 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	" \x03(\v2*.varve.fleet.Report.RequestsPerSecondEntryR\x11requestsPerSecond\x12Z\n" +
 	"\x13refusals_per_second\x18\v \x03(\v2*.varve.fleet.Report.RefusalsPerSecondEntryR\x11refusalsPerSecond\x12T\n" +
 	"\x11writes_per_second\x18\f \x03(\v2(.varve.fleet.Report.WritesPerSecondEntryR\x0fwritesPerSecond\x12/\n" +
-	"\aleading\x18\xeb\x01 \x03(\v2\x14.varve.fleet.ReplicaR\aleading\x1aD\n" +
+	"\aleading\x18\xeb\x01 \x03(\v2\x14.varve.fleet.ReplicaR\aleading\x12\x1a\n" +
+	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +

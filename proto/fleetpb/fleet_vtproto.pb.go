@@ -27,6 +27,8 @@ func (m *Replicas) CloneVT() *Replicas {
 	}
 	r := new(Replicas)
 	r.StoreInDoubt = m.StoreInDoubt
+	r.MetaFull = m.MetaFull
+	r.MetaLow = m.MetaLow
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Replica, len(rhs))
 		for k, v := range rhs {
@@ -87,6 +89,7 @@ func (m *Report) CloneVT() *Report {
 	r.RepairedShardsPerSecond = m.RepairedShardsPerSecond
 	r.RepairedBytesPerSecond = m.RepairedBytesPerSecond
 	r.OverdueSeconds = m.OverdueSeconds
+	r.MetaLow = m.MetaLow
 	if rhs := m.Disputed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -178,6 +181,30 @@ func (m *Replicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MetaLow {
+		i--
+		if m.MetaLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.MetaFull {
+		i--
+		if m.MetaFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.StoreInDoubt {
 		i--
@@ -303,6 +330,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MetaLow {
+		i--
+		if m.MetaLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.Leading) > 0 {
 		for iNdEx := len(m.Leading) - 1; iNdEx >= 0; iNdEx-- {
@@ -497,6 +536,12 @@ func (m *Replicas) SizeVT() (n int) {
 	if m.StoreInDoubt {
 		n += 3
 	}
+	if m.MetaFull {
+		n += 3
+	}
+	if m.MetaLow {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -589,6 +634,9 @@ func (m *Report) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MetaLow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -693,6 +741,46 @@ func (m *Replicas) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoreInDoubt = bool(v != 0)
+		case 570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MetaFull = bool(v != 0)
+		case 571:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MetaLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1464,6 +1552,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 571:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MetaLow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2604,7 +2604,9 @@ type Query struct {
 	//	*Query_ListReferences
 	//	*Query_FindCall
 	//	*Query_CheckDate
-	Op            isQuery_Op `protobuf_oneof:"op"`
+	Op isQuery_Op `protobuf_oneof:"op"`
+	// Nodes that ListLost takes as down, since they are silent and there is no root to mark them.
+	Unmarked      []uint32 `protobuf:"varint,570,rep,packed,name=unmarked,proto3" json:"unmarked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2838,6 +2840,13 @@ func (x *Query) GetCheckDate() *CheckDate {
 		if x, ok := x.Op.(*Query_CheckDate); ok {
 			return x.CheckDate
 		}
+	}
+	return nil
+}
+
+func (x *Query) GetUnmarked() []uint32 {
+	if x != nil {
+		return x.Unmarked
 	}
 	return nil
 }
@@ -5843,7 +5852,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe8\t\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\x85\n" +
+	"\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -5869,7 +5879,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferences\x129\n" +
 	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCall\x12<\n" +
 	"\n" +
-	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDateB\x04\n" +
+	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDate\x12\x1b\n" +
+	"\bunmarked\x18\xba\x04 \x03(\rR\bunmarkedB\x04\n" +
 	"\x02op\"$\n" +
 	"\tCheckDate\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"v\n" +

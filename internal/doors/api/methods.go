@@ -23,6 +23,9 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		}
 		return key, err
 	}
+	listLost := func(ctx context.Context, r *varvepb.ListLostRequest) (*varvepb.ListLostResponse, error) {
+		return g.ListLost(ctx, r, f.Unmarked(ctx, len(r.From) == 0))
+	}
 	return map[string]endpoint{
 		"Status":     method(f.Status, operator),
 		"ListNodes":  method(f.ListNodes, operator),
@@ -59,7 +62,7 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		"Log":            method(g.Log, readerAtRef),
 		"Diff":           method(g.Diff, readerAtBothRefs),
 		"ListSnapshots":  method(g.ListSnapshots, reader),
-		"ListLost":       method(g.ListLost, reader),
+		"ListLost":       method(listLost, reader),
 		"ListNamespaces": (*door).listNamespaces,
 	}
 }

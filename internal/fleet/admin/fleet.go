@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -34,6 +35,7 @@ type Fleet struct {
 	maps      *cluster.Cache
 	meta      *meta.Client
 	silences  *silences
+	unmarked  atomic.Pointer[unmarked]
 	soundings soundings
 	turns     sync.Map // readers → *semaphore.Weighted
 }

@@ -14,7 +14,7 @@ import (
 const smallShardBytes = 4 << 10
 
 // addProtection holds each namespace's schemes against the stores. Of one that has not answered, it takes those that it was created with.
-func (r report) addProtection(counts []finding[*pb.Counted]) {
+func (r report) addProtection(counts []finding[*pb.Counted], lackingRoom map[uint64]bool) {
 	zones := r.m.StoresByZone()
 	var crowded, unplaceable, refusing, unprotected, rising []string
 	refusals, firstRefusal := map[string]string{}, ""
@@ -25,10 +25,12 @@ func (r report) addProtection(counts []finding[*pb.Counted]) {
 		all := slices.Concat(schemes, c.answer.Schemes)
 		exposed := func(s *block.Scheme) bool { return block.ZoneLimit(s, zones) > max(1, int(s.GetParity())) }
 		// Its packs count as crowded only once its log has heard of a new zone, so until then this warning stays.
-		crowded = appendIf(slices.ContainsFunc(all, exposed) || c.answer.TooFewZones, crowded, name)
+		crowded = appendIf(slices.ContainsFunc(all, exposed) || c.answer.TooFewZones || r.inOneZone(c.ns.Replicas), crowded, name)
 		unplaceable = appendIf(some(func(s *block.Scheme) bool { return block.Width(s) > total(zones) }), unplaceable, name)
 		if why := r.refusal(schemes, refusals); why != "" {
-			refusing, firstRefusal = append(refusing, name), cmp.Or(firstRefusal, why)
+			refusing, firstRefusal = append(refusing, name), cmp.Or(firstRefusal, "their shards have no place ("+why+")")
+		} else if lackingRoom[c.ns.Id] {
+			refusing, firstRefusal = append(refusing, name), cmp.Or(firstRefusal, "their replicas' disks are full or nearly so")
 		}
 		if c.answer.PackBytes > 0 {
 			r.WeakestPack = weaker(r.WeakestPack, leastMargin(c.answer, all), name)
@@ -40,11 +42,26 @@ func (r report) addProtection(counts []finding[*pb.Counted]) {
 		}
 		rising = appendIf(c.answer.Raising, rising, name)
 	}
-	r.addIfAny(healthWarn, "TOO_FEW_ZONES", "there are too few zones for these namespaces to survive the loss of one", crowded)
+	// As for packs, nothing is at risk while there is no namespace.
+	crowded = appendIf(len(counts) > 0 && r.inOneZone(r.m.Root()), crowded, rootName)
+	r.addIfAny(healthWarn, "TOO_FEW_ZONES", "the shards or replicas of these lie in too few zones to survive the loss of one", crowded)
 	r.addIfAny(healthWarn, "TOO_FEW_STORES", "too few stores are in service to write or repair these namespaces", unplaceable)
-	r.addIfAny(healthWarn, "WRITES_REFUSED", "writes are being refused, since their shards have no place ("+firstRefusal+")", refusing)
+	r.addIfAny(healthWarn, "WRITES_REFUSED", "writes are being refused, since "+firstRefusal, refusing)
 	r.addIfAny(healthWarn, "DATA_UNPROTECTED", "data survives no loss of a node; add nodes, and raise protection with `varve ns set`", unprotected)
 	r.addIfAny(healthWarn, "PROTECTION_RISING", "protection was raised, and older blocks are weaker until they have been re-coded", rising)
+}
+
+// inOneZone reports whether a zone has most of a group's voters. Half is not most: three voters are four for a moment whenever one moves.
+// Of fewer than three, DATA_UNPROTECTED tells.
+func (r report) inOneZone(voters []uint64) bool {
+	zones, most := map[string]int{}, 0
+	for _, voter := range voters {
+		if node := r.m.Node(peerOf(voter).Node); node != nil {
+			zones[node.Zone]++
+			most = max(most, zones[node.Zone])
+		}
+	}
+	return len(voters) >= 3 && 2*most > len(voters)
 }
 
 // leastMargin is never too high. Whole packs are not looked at: they have one of the schemes.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
 
@@ -23,18 +24,25 @@ const (
 )
 
 // Serve has a node say what its replicas are fit for, and give its report, to which is added what is wrong with them.
-// The host is nil without the meta role. storeInDoubt says whether its store may lack shards that nobody has been told of.
-func Serve(net *transport.Net, host *consensus.Host, storeInDoubt func() bool, report func() *fleetpb.Report) {
+// The server is nil without the meta role. storeInDoubt says whether its store may lack shards that nobody has been told of.
+func Serve(net *transport.Net, server *meta.Server, storeInDoubt func() bool, report func() *fleetpb.Report) {
+	var host *consensus.Host
+	if server != nil {
+		host = server.Host()
+	}
+	low := func() bool { return server != nil && server.LowOnRoom(net.Self().Node) }
 	net.Handle(kindReplicas, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if reply != nil {
 			replicas := replicasOf(host)
-			replicas.StoreInDoubt = storeInDoubt()
+			replicas.StoreInDoubt, replicas.MetaLow = storeInDoubt(), low()
 			reply(replicas, nil)
 		}
 	})
 	net.Handle(kindReport, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if reply != nil {
-			reply(withSoundness(report(), host), nil)
+			said := withSoundness(report(), host)
+			said.MetaLow = low()
+			reply(said, nil)
 		}
 	})
 }
@@ -44,6 +52,7 @@ func replicasOf(host *consensus.Host) *fleetpb.Replicas {
 	if host == nil {
 		return replicas
 	}
+	replicas.MetaFull = host.DiskFull()
 	for _, group := range host.Groups() {
 		status, held := host.Status(group)
 		if !held || status.Stopped != nil || status.Recovering {
@@ -71,10 +80,13 @@ type turnout struct {
 	answered map[uint32]bool
 	inDoubt  map[uint32]bool               // of stores
 	replicas map[uint64][]*fleetpb.Replica // by group
+	// Replicas on full disks take no commit, and those on low ones none that adds files.
+	full, low map[uint32]bool
 }
 
 func (f *Fleet) callOut(m *cluster.Map) turnout {
 	t := turnout{answered: map[uint32]bool{}, inDoubt: map[uint32]bool{}, replicas: map[uint64][]*fleetpb.Replica{}}
+	t.full, t.low = map[uint32]bool{}, map[uint32]bool{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range m.Members() {
@@ -88,6 +100,7 @@ func (f *Fleet) callOut(m *cluster.Map) turnout {
 			mu.Lock()
 			defer mu.Unlock()
 			t.answered[node.Id], t.inDoubt[node.Id] = true, answer.StoreInDoubt
+			t.full[node.Id], t.low[node.Id] = answer.MetaFull, answer.MetaLow
 			for _, replica := range answer.Replicas {
 				t.replicas[replica.Group] = append(t.replicas[replica.Group], replica)
 			}
@@ -113,9 +126,19 @@ func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool
 	return 2*working > len(leader.GetVoters())
 }
 
+// keepsRoom reports whether a group would still take what it takes now. It does not hold it against a stop that the group is full already.
+func (t turnout) keepsRoom(group uint64, leaves func(node uint32) bool) bool {
+	keeps := func(unfit func(node uint32) bool) bool {
+		return !t.keepsMajority(group, unfit) || t.keepsMajority(group, func(node uint32) bool { return unfit(node) || leaves(node) })
+	}
+	return keeps(func(node uint32) bool { return t.full[node] }) &&
+		(group == cluster.RootGroup || keeps(func(node uint32) bool { return t.full[node] || t.low[node] }))
+}
+
 // HandOver gives the groups that a node leads to other voters, so that its stop costs them no election.
 // It returns once it leads none that has an heir, or ctx has ended.
-func HandOver(ctx context.Context, host *consensus.Host) {
+func HandOver(ctx context.Context, server *meta.Server) {
+	host := server.Host()
 	host.Retire()
 	ticker := time.NewTicker(handOverPause)
 	defer ticker.Stop()
@@ -126,6 +149,9 @@ func HandOver(ctx context.Context, host *consensus.Host) {
 			heirs := slices.DeleteFunc(slices.Clone(status.CaughtUp), func(id consensus.ReplicaID) bool {
 				return id == status.Self || !slices.Contains(status.Voters, id)
 			})
+			if roomy := filter(heirs, func(id consensus.ReplicaID) bool { return !server.LowOnRoom(id.Peer().Node) }); len(roomy) > 0 {
+				heirs = roomy
+			}
 			if leads = leads || len(heirs) > 0; len(heirs) > 0 && pauses%pausesPerHeir == 0 {
 				host.Transfer(group, heirs[(group+uint64(pauses/pausesPerHeir))%uint64(len(heirs))])
 			}

@@ -83,6 +83,47 @@ func (reports nodeReports) leaders() map[uint64]*fleetpb.Replica {
 	return leaders
 }
 
+// lackingRoom returns the namespaces that add no files, since their leader is short of room, or voters that it cannot do without.
+func (reports nodeReports) lackingRoom(m *cluster.Map) map[uint64]bool {
+	short, roomy, lacking := map[transport.Peer]bool{}, map[transport.Peer]bool{}, map[uint64]bool{}
+	for _, said := range reports {
+		// One that is slow to report is not down yet.
+		is := said.GetMetaLow() || said.GetMetaFull()
+		short[cluster.Peer(said.node)], roomy[cluster.Peer(said.node)] = is, !is
+	}
+	leaders := reports.leaders()
+	for _, ns := range liveNamespaces(m) {
+		count := func(such map[transport.Peer]bool) int {
+			return countFunc(ns.Replicas, func(replica uint64) bool { return such[peerOf(replica)] })
+		}
+		lacking[ns.Id] = short[peerOf(leaders[ns.Id].GetId())] || count(short) > 0 && count(roomy) <= len(ns.Replicas)/2
+	}
+	return lacking
+}
+
+// Unmarked returns the nodes that the status takes as down, since they are silent and there is no root to mark them.
+// To find that out takes seconds, so unless it is asked `afresh` it repeats what it found last, as for a listing's later pages.
+func (f *Fleet) Unmarked(ctx context.Context, afresh bool) (nodes []uint32) {
+	if last := f.unmarked.Load(); !afresh && last != nil && time.Since(last.at) < orderPatience {
+		return last.nodes
+	}
+	if m, _, rootErr := f.refresh(ctx); rootErr != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		for _, said := range filter(f.askReports(m), func(said nodeReport) bool { return said.Report == nil }) {
+			nodes = append(nodes, said.node.Id)
+		}
+	}
+	f.unmarked.Store(&unmarked{nodes, time.Now()})
+	return nodes
+}
+
+type unmarked struct {
+	nodes []uint32
+	at    time.Time
+}
+
 // silences are what one status leaves for the next. A node that only its watchers reach is never marked down.
 type silences struct {
 	tooLong time.Duration
@@ -125,7 +166,7 @@ func withSoundness(report *fleetpb.Report, host *consensus.Host) *fleetpb.Report
 }
 
 func (r report) addReports(reports nodeReports) {
-	var damaged, failed, full, differing []string
+	var damaged, failed, full, low, differing []string
 	r.Builds = map[string]uint32{}
 	for _, said := range reports {
 		name := said.node.Name
@@ -135,6 +176,7 @@ func (r report) addReports(reports nodeReports) {
 		}
 		r.Builds[said.Build]++
 		damaged, failed, full = appendIf(said.MetaDamaged, damaged, name), appendIf(said.MetaFailed, failed, name), appendIf(said.MetaFull, full, name)
+		low = appendIf(said.MetaLow && !said.MetaFull, low, name)
 		for _, group := range said.Disputed {
 			differing = append(differing, r.groupName(group)+" on "+name)
 		}
@@ -144,6 +186,7 @@ func (r report) addReports(reports nodeReports) {
 	r.addIfAny(healthWarn, "META_DAMAGED", "nodes' logs or tables are damaged, and are rebuilt once their groups and the root can do without them", damaged)
 	r.addIfAny(healthWarn, "META_DISK_FAILED", "nodes' disks have failed, so they run no replica until they are restarted", failed)
 	r.addIfAny(healthWarn, "META_DISK_FULL", "the disks under nodes' logs and tables are full, so their replicas take no commits", full)
+	r.addIfAny(healthWarn, "META_DISK_LOW", "the disks under nodes' logs and tables have only the room that deleting needs, so a namespace that depends on them adds no files", low)
 }
 
 func (r report) groupName(group uint64) string {

@@ -69,7 +69,7 @@ func newRig(t *testing.T) *rig {
 		return &clusterpb.Node{Name: name, Zone: name, Address: name + ":1", DiskId: name, FreeBytes: 1 << 40, Gateway: head, Meta: head, Store: !head}
 	}
 	sure, report := func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} }
-	Serve(net, server.Host(), sure, report)
+	Serve(net, server, sure, report)
 	must(t, membership.FoundRoot(server.Host(), &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(headNode))}))
 	for id := uint32(headNode + 1); id <= lastNode; id++ {
 		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -59,7 +59,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	r.addHomes()
 	r.addWaits(waits())
 	r.addReports(reports())
-	r.addProtection(counts)
+	r.addProtection(counts, reports().lackingRoom(m))
 	r.addPacks(counts)
 	r.addBytes(counts)
 	r.addRepair(reports(), counts)
@@ -173,7 +173,7 @@ func (r report) addGroups() {
 		r.WeakestGroup = weaker(r.WeakestGroup, int32(present-len(g.replicas)/2-1), g.name)
 		if 2*present <= len(g.replicas) {
 			stopped = append(stopped, g.name)
-		} else if size := int(r.m.ReplicaSet(g.id).GetSize()); present < len(g.replicas) || full > 0 || present-leaving < size && size <= hosts {
+		} else if size := r.m.WantedVoters(g.id); present < len(g.replicas) || full > 0 || present-leaving < size && size <= hosts {
 			short = append(short, g.name)
 		}
 	}

@@ -64,11 +64,13 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	away := func(node uint32) bool { return stopping[node] || silent(node) }
 
 	var why reasons
-	var stalled []string
+	var stalled, cramped []string
 	for _, g := range groups(m) {
-		stalled = appendIf(!t.keepsMajority(g.id, away), stalled, g.name)
+		works := t.keepsMajority(g.id, away)
+		stalled, cramped = appendIf(!works, stalled, g.name), appendIf(works && !t.keepsRoom(g.id, away), cramped, g.name)
 	}
 	why.addIfAny("groups would lack a majority of voters that keep pace and are not in recovery", stalled)
+	why.addIfAny("groups would refuse writes, since they would depend on voters whose disks are full or nearly so", cramped)
 	if !slices.ContainsFunc(m.Members(), func(node *clusterpb.Node) bool { return node.Gateway && !away(node.Id) }) {
 		why = append(why, "no gateway would be left")
 	}

@@ -104,8 +104,9 @@ func (m *Member) awaitReplacement(ctx context.Context) error {
 			return RolledBack{Reason: fmt.Sprintf("node %s has had a newer disk than this one", node.Name)}
 		} else if node.GetIncarnation() > m.self.Incarnation {
 			return fmt.Errorf("node %s has been replaced by another disk, at %s, so this one cannot serve; "+
-				"keep %s as it is, since it may hold the only copy of some data. To use this machine, give it another directory and another name",
-				node.Name, node.Address, m.Dir)
+				"keep %s as it is, since it may hold the only copy of some data. To have that read, stop the other and start this disk at %s. "+
+				"To use this machine, give it another directory and another name",
+				node.Name, node.Address, m.Dir, node.Address)
 		}
 		select {
 		case <-changed:

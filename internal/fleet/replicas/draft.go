@@ -32,10 +32,12 @@ type draft struct {
 	// staying counts the hosts that are not draining, be they up or down.
 	staying int
 	homes   []*home
+	// rootSize is how many voters the root should have.
+	rootSize int
 }
 
 func newDraft(m *cluster.Map, f facts) *draft {
-	h := &draft{hosts: map[uint32]*host{}}
+	h := &draft{hosts: map[uint32]*host{}, rootSize: m.WantedVoters(cluster.RootGroup)}
 	for _, node := range m.Nodes() {
 		if !node.Meta {
 			continue
@@ -171,6 +173,13 @@ func (h *draft) group(id uint64, replicaSet *clusterpb.ReplicaSet) *group {
 		}
 	}
 	return g
+}
+
+func (h *draft) size(g *group) int {
+	if g.id == cluster.RootGroup {
+		return h.rootSize
+	}
+	return int(g.Size)
 }
 
 func (g *group) sitsOn(on *host) bool {

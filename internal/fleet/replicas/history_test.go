@@ -150,7 +150,7 @@ func (s *story) check() {
 func (s *story) checkEnd(group uint64) error {
 	h := newDraft(s.m(), s.facts)
 	g, nodes := h.group(group, s.m().ReplicaSet(group)), s.nodes(group)
-	if want := min(int(g.Size), (len(h.hosts)-1)|1); len(nodes) < want || len(nodes) > int(g.Size) || g.margin(member.live) != g.margin(anyone) {
+	if want := min(h.size(g), (len(h.hosts)-1)|1); len(nodes) < want || len(nodes) > int(g.Size) || g.margin(member.live) != g.margin(anyone) {
 		return fmt.Errorf("it should have %d live voters", want)
 	}
 	for _, voter := range g.voters {

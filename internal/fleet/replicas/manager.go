@@ -33,6 +33,8 @@ type Config struct {
 	Host *consensus.Host
 	Maps *cluster.Cache
 	Meta *meta.Client
+	// LowOnRoom reports whether a node, as a leader, would refuse commits that add files.
+	LowOnRoom func(node uint32) bool
 	// DownAfter is the unit of patience. ReplaceAfter is how long a node may stay down and keep its replicas,
 	// and how long it must stay up to be given its share.
 	DownAfter, ReplaceAfter time.Duration

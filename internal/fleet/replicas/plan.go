@@ -78,7 +78,7 @@ func (p *planner) sort(g *group) {
 		p.changes = append(p.changes, change)
 	case g.newcomer.Replica != nil || !g.works():
 		// A group changes one replica at a time, and none without a majority.
-	case len(g.voters) < int(g.Size) || slices.ContainsFunc(g.voters, member.unwanted):
+	case len(g.voters) < p.size(g) || slices.ContainsFunc(g.voters, member.unwanted):
 		p.needy = append(p.needy, g)
 	case g.margin(member.live) == g.margin(anyone):
 		p.calm = append(p.calm, g)

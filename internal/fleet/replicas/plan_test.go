@@ -20,6 +20,15 @@ func TestTheRootKeepsAnOddSizeAndSpreadsOverZonesAsNodesJoin(t *testing.T) {
 	}
 }
 
+func TestTheRootStaysAtThreeWhereFiveWouldHaveTheirMajorityInOneZone(t *testing.T) {
+	for _, zones := range []string{"aaabc", "abccc", "baaaaac"} {
+		p := newPaper(t, zones)
+		if p.settle(); p.zones(cluster.RootGroup) != "abc" {
+			t.Errorf("with nodes in %s the voters are in %s", zones, p.zones(cluster.RootGroup))
+		}
+	}
+}
+
 func TestTheRootTakesOnlyMetaNodesThatAreUpAndDoesNotShrinkForAnOutage(t *testing.T) {
 	p := newPaper(t, "abcde")
 	p.alter(2, func(n *clusterpb.Node) { n.Meta = false })

@@ -3,6 +3,7 @@ package replicas
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -20,6 +21,8 @@ const (
 	maxHoldLooks = 8
 	// maxHandOverDowns does so for a hand-over to the preferred leader, which may be unwell for long, and whose group would else be woken for nothing.
 	maxHandOverDowns = 32
+	// lowPatience is how long a leader stays low on room before it hands over. In a cluster that fills, the others have said so by then.
+	lowPatience = 2 * time.Second
 )
 
 // reconciler looks after this node's replicas: it reports those that are lost, and takes the steps of the groups that it leads.
@@ -30,6 +33,8 @@ type reconciler struct {
 	// steps are under way, and handingOver of them are hand-overs to a preferred leader. Each ends with a word on `ended`.
 	steps, handingOver int
 	ended              chan *charge
+	// roomyAt is when this node was last seen not to be low on room.
+	roomyAt time.Time
 }
 
 // charge is one of this node's replicas.
@@ -41,6 +46,9 @@ type charge struct {
 	doingEpoch        uint64
 	busy, handingOver bool
 	again, handOver   hold
+
+	// turn picks the heir of a leader that is low on room, since the last one may have been unfit.
+	turn int
 
 	term uint64 // in which it was last seen to lead
 	// The newcomer that it waits for, and when that last came nearer.
@@ -63,7 +71,7 @@ func (h *hold) extend(least, most time.Duration) {
 func (h *hold) over() bool { return !time.Now().Before(h.until) }
 
 func newReconciler(s *Manager) *reconciler {
-	return &reconciler{Manager: s, charges: map[uint64]*charge{}, ended: make(chan *charge, maxStepsAtOnce)}
+	return &reconciler{Manager: s, charges: map[uint64]*charge{}, ended: make(chan *charge, maxStepsAtOnce), roomyAt: time.Now()}
 }
 
 func (u *reconciler) run(ctx context.Context) {
@@ -125,6 +133,9 @@ func (u *reconciler) adopt(group uint64, replicaSet *clusterpb.ReplicaSet) {
 func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 	var calm []*charge
 	led, moving := 0, 0
+	if !u.LowOnRoom(u.self.Node) {
+		u.roomyAt = time.Now()
+	}
 	for _, c := range u.charges {
 		replicaSet := m.ReplicaSet(c.group)
 		replica := cluster.ReplicaOf(replicaSet, c.id)
@@ -138,6 +149,9 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 		next := u.checkReplica(replica, c, status)
 		if leads && next.action == rest {
 			next = u.checkProgress(c, status, nextStep(m, c.group, status))
+		}
+		if leads && (next.action == rest || next.action == await) {
+			u.makeWay(ctx, m, c, status)
 		}
 		if leads && c.group != cluster.RootGroup && !c.handingOver {
 			led++
@@ -186,6 +200,21 @@ func (u *reconciler) checkProgress(c *charge, status consensus.Status, next step
 	return next
 }
 
+// makeWay hands a namespace over if this node is low on room and a majority is not. A follower is gone round, and a leader cannot be.
+func (u *reconciler) makeWay(ctx context.Context, m *cluster.Map, c *charge, status consensus.Status) {
+	if c.group == cluster.RootGroup || time.Since(u.roomyAt) < lowPatience || !c.again.over() {
+		return
+	}
+	heirs := slices.DeleteFunc(slices.Clone(status.Voters), func(id consensus.ReplicaID) bool {
+		node := m.Current(id.Peer())
+		return id == c.id || node == nil || absent(node) || m.Lost(c.group, id) || u.LowOnRoom(node.Id)
+	})
+	if len(heirs) > len(status.Voters)/2 && u.begin(ctx, m, c, step{action: handOver, replica: heirs[c.turn%len(heirs)]}) {
+		c.turn++
+		c.again.extend(lowPatience, lowPatience)
+	}
+}
+
 // shed hands over the groups that another node of their home should lead.
 func (u *reconciler) shed(ctx context.Context, m *cluster.Map, calm []*charge) {
 	for _, c := range calm {
@@ -193,7 +222,8 @@ func (u *reconciler) shed(ctx context.Context, m *cluster.Map, calm []*charge) {
 			return
 		}
 		to := m.PreferredLeader(c.group)
-		if to != 0 && to != c.id && c.handOver.over() && u.clocks.steady(to.Peer().Node) && u.begin(ctx, m, c, step{action: handOver, replica: to}) {
+		if to != 0 && to != c.id && !u.LowOnRoom(to.Peer().Node) && c.handOver.over() && u.clocks.steady(to.Peer().Node) &&
+			u.begin(ctx, m, c, step{action: handOver, replica: to}) {
 			c.handOver.extend(u.DownAfter, maxHandOverDowns*u.DownAfter)
 			c.handingOver = true
 			u.handingOver++

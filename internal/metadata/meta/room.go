@@ -20,6 +20,8 @@ const (
 	// Three quarters of the reserve, up to maxKeptBytes, are kept from commits that add files.
 	maxKeptBytes = 768 << 20
 	measureEvery = 50 * time.Millisecond
+	// An idle node measures too, since something else may fill its disk.
+	idleMeasureEvery = time.Second
 	// A node says so often that it is short, and is believed for so long.
 	tellEvery, toldLife = 500 * time.Millisecond, 3 * time.Second
 )
@@ -65,13 +67,26 @@ func (s *Server) shortOfRoom(group uint64) bool {
 	short, roomy := 0, 0
 	for _, voter := range status.Voters {
 		node := voter.Peer().Node
-		if until, told := s.room.others.Load(node); told && time.Now().Before(until.(time.Time)) {
+		if s.room.saysShort(node) {
 			short++
 		} else if voter == status.Self || !s.net.Suspect(node) {
 			roomy++
 		}
 	}
 	return short > 0 && roomy <= len(status.Voters)/2
+}
+
+// LowOnRoom reports whether a node has only the room that is kept for deleting. It knows of this node, and of those that share a group with it.
+func (s *Server) LowOnRoom(node uint32) bool {
+	if node == s.net.Self().Node {
+		return s.room.short.Load()
+	}
+	return s.room.saysShort(node)
+}
+
+func (r *room) saysShort(node uint32) bool {
+	until, told := r.others.Load(node)
+	return told && time.Now().Before(until.(time.Time))
 }
 
 // outgrewMeasure reports whether a group has come to owe too much since the disk was measured. A check may end before the next measure.
@@ -149,6 +164,19 @@ func (s *Server) handleShort(from transport.Peer, word []byte, reply transport.R
 func (r *room) watch() {
 	if r.keptBytes > 0 && !r.measuring.Load() && !r.measuring.Swap(true) {
 		go r.measure()
+	}
+}
+
+func (r *room) keepWatch() {
+	ticker := time.NewTicker(idleMeasureEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			r.watch()
+		case <-r.closed:
+			return
+		}
 	}
 }
 

@@ -118,6 +118,7 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(func() { s.followDirectory(ctx) })
 	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.lead(ctx) })
+	s.running.Go(s.room.keepWatch)
 	for range queryWorkers {
 		s.running.Go(func() { s.runQueries(ctx) })
 	}

@@ -81,11 +81,18 @@ func countHeld(counted *pb.Counted, l *layout, lost bool) {
 }
 
 // listLost goes through the living files, then the dead, and then those of branches. A page may end between any two.
-func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostResponse {
+func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32) *varvepb.ListLostResponse {
 	page, stores, known := &varvepb.ListLostResponse{}, loadStores(rows), blockRows{}
-	if h.MendedIndex == h.TroubleIndex && h.FaultyPacks == 0 {
+	news := false
+	for _, node := range unmarked {
+		if store := stores.byNode[node]; store.GetLayouts() > 0 {
+			store.Down, news = true, true
+		}
+	}
+	if !news && h.MendedIndex == h.TroubleIndex && h.FaultyPacks == 0 {
 		return page
 	}
+	stores.count()
 	if len(from) == 0 || from[0] != tableFiles && from[0] != tableDeadFiles && from[0] != tableIntents {
 		from = tableKey(tableFiles)
 	}

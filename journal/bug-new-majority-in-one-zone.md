@@ -1,0 +1,17 @@
+# Status said ok although one zone held a group's majority
+
+Found by: an independent tester of the operator's tools.
+
+**How it showed.** With nodes in two zones, with three meta nodes in two, or with five nodes in the zones 1, 1, 1, 2 and 3, `status` was `ok`, and the loss of one zone stopped a namespace or the root (P45).
+
+**Cause.** `TOO_FEW_ZONES` went by packs alone. And the root grew to five voters whatever their zones.
+
+**Fix.** `TOO_FEW_ZONES` also names each group of three or more that has most of its voters in one zone, and the root once there is a namespace. A root stays at three voters if they can survive the loss of any zone and five could not.
+
+**Tried, and dropped.** A root that has five already could shrink to three when a third zone comes. That dismisses live voters which have no successor, and the planner's property test rightly forbids it outside a drain.
+Such a root keeps its five, and the warning stays until there are five meta nodes with at most two in a zone.
+
+**Test.** `TestStatusTellsOfGroupsWhoseMajorityIsInOneZone` in `internal/node`, and `TestTheRootStaysAtThreeWhereFiveWouldHaveTheirMajorityInOneZone` in `internal/fleet/replicas`.
+The property test there now expects three voters of such a root.
+
+**Cost.** A cluster whose meta nodes are in two zones is never `ok`. A root that stays at three survives any zone, but not any two nodes.

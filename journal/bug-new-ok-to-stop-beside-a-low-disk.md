@@ -1,0 +1,14 @@
+# `ok-to-stop` said yes beside a voter whose disk was nearly full
+
+Found by: an independent tester of the operator's tools.
+
+**How it showed.** Something else filled one follower's volume, to 500 MiB or to nothing. `ok-to-stop` allowed the other follower's stop, and then every put was `full` (P40).
+
+**Cause.** A leader refuses new files when it cannot do without a voter that is short of room. The roll call did not say who is, and a node measured its disk only when it applied an entry.
+
+**Fix.** Each node says whether its meta disk is low or full, and a stop is refused if it would take from a group its majority of voters with room. A group that has none already is not held against the stop,
+so a full cluster can still be restarted in turn. A node measures every second, also when idle. One that stops hands its groups to voters with room, if there are any.
+
+**Test.** `TestOkToStopDoesNotCountOnAVoterThatIsLowOnRoom` in `internal/node`.
+
+**Cost.** One `statfs` a second on each meta node, and three fields in messages. The answer may be a second old.
