@@ -90,7 +90,7 @@ func (r *oddRig) startServer(id uint32) {
 	must(r.t, err)
 	r.servers[id] = server
 	r.t.Cleanup(func() { _ = server.Close() })
-	Serve(net, server.Host(), func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} })
+	Serve(net, server, func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} })
 }
 
 func (r *oddRig) dropRow(disk vfs.FS, table string) {
