@@ -96,3 +96,8 @@ alone, crowded, frozen for 150 to 200 ms at a time, and some under the race dete
   and the Python tests shared the three cores. The longest wait was 0.24 s in 6 runs alone (0.20 s with format 3.10's code), and 0.80 s in 15 runs with a core for each cluster. The test is unchanged.
 - `TestARollbackThatIsOvertakenOutlastsStoresThatAreBusy` has ten tries to show its bug. The first was enough 168 times of 168, in a copy that takes 2 s of waiting, and not 30, for being held up.
 - The two tests of `node/owing_test.go` have little slack under the race detector. With half a core each they took up to 61 s, and one copy took 26 s, where each wait may take 30. One took 17 s alone. Neither failed.
+
+## A node that would not found a second cluster
+
+Once, in a loop of thousands of foundings on overloaded cores, `Init` was refused because "members of cluster … have been calling it". The node was right.
+By reading, a stopping node of `internal/node`'s rig freed its port before its site stopped routing calls there, so another test's new node could get both. The site now forgets the port first. It was not seen again, before or after, so the cause is likely and not shown.

@@ -81,13 +81,31 @@ func blank(name, zone string, join ...string) node.Config {
 	}
 }
 
+// forgottenFirst leaves the site before its port is free. Else another test's node could get the port, and this site's calls.
+type forgottenFirst struct {
+	net.Listener
+	forget func()
+}
+
+func (l forgottenFirst) Close() error {
+	l.forget()
+	return l.Listener.Close()
+}
+
 func (s *site) start(config node.Config) *process {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(s.t, err)
 	s.mu.Lock()
 	s.ports[config.Advertise] = listener.Addr().String()
 	s.mu.Unlock()
-	config.Listener, config.Dial = listener, s.dialler(config.Advertise)
+	forget := func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.ports[config.Advertise] == listener.Addr().String() {
+			delete(s.ports, config.Advertise)
+		}
+	}
+	config.Listener, config.Dial = forgottenFirst{listener, sync.OnceFunc(forget)}, s.dialler(config.Advertise)
 	config.Log = slog.New(slog.NewTextHandler(io.MultiWriter(s.t.Output(), cmp.Or(s.overhear, io.Discard)), nil)).With("at", config.Advertise)
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{Config: config, ended: make(chan struct{})}
@@ -95,11 +113,7 @@ func (s *site) start(config node.Config) *process {
 		defer close(p.ended)
 		p.err = node.Run(ctx, config)
 		config.Log.Info("ended", "error", p.err)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.ports[config.Advertise] == listener.Addr().String() {
-			delete(s.ports, config.Advertise)
-		}
+		forget()
 	}()
 	p.stop = func() error {
 		cancel()
