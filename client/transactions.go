@@ -20,6 +20,9 @@ type Transaction struct {
 	Ref string `json:"ref"`
 	// Base is the version that it began at. Only the handle from Begin has it.
 	Base uint64 `json:"base"`
+	// BranchID keeps Commit and Abort from a later branch of the same name. The handle from Begin has it, and ListBranches
+	// gives it. If it is 0 they mean the last branch that was given the name, as reads and writes always do.
+	BranchID uint64 `json:"branch_id,omitempty"`
 
 	client *Client
 }
@@ -63,6 +66,7 @@ type TransactionInfo struct {
 	Idle        time.Duration `json:"idle_ns"`
 	Began       time.Time     `json:"began,omitzero"`
 	Author      string        `json:"author"`
+	BranchID    uint64        `json:"branch_id,omitempty"`
 }
 
 // Begin opens a transaction.
@@ -77,7 +81,9 @@ func (c *Client) Begin(ctx context.Context, namespace string, options BeginOptio
 	if options.Branch != "" {
 		w.advice = "it is safe to repeat: if the branch was made, its name is then reported as taken"
 	}
+	var begun *varvepb.Outcome
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+		begun = out // Settle answers into the same.
 		return c.call(ctx, gateway, "BeginTransaction", &varvepb.BeginTransactionRequest{
 			Namespace: namespace, TtlMs: encodeMs(options.TTL), RequestId: id, ReadOnly: options.ReadOnly, Ref: options.Ref, Author: options.Author,
 			Bytes: options.Bytes, Branch: options.Branch,
@@ -87,7 +93,7 @@ func (c *Client) Begin(ctx context.Context, namespace string, options BeginOptio
 	if err != nil {
 		return nil, err
 	}
-	return &Transaction{Namespace: namespace, Ref: outcome.Transaction, Base: outcome.Version, client: c}, nil
+	return &Transaction{Namespace: namespace, Ref: outcome.Transaction, Base: outcome.Version, BranchID: begun.GetBranchId(), client: c}, nil
 }
 
 // Transaction returns a handle on a transaction or a branch that any process began. It asks the cluster nothing.
@@ -145,18 +151,21 @@ func (t *Transaction) check() error {
 
 // Commit makes one version of all that the transaction has written, and waits however large that is. The
 // first committer wins on each path: the loser gets a Conflict that lists them, and stays open. Write those again, or
-// commit with OnConflict. One that has expired is NotFound. To commit it again after it has committed gives the same version.
+// commit with OnConflict. One that has expired is NotFound. To commit it again after it has committed gives the same version,
+// but once a branch's name has been given again, only with its BranchID or under the same Key.
 // Of the options, Message, Author, Key, IfHead and OnConflict count.
 func (t *Transaction) Commit(ctx context.Context, options PublishOptions) (Outcome, error) {
 	if err := t.check(); err != nil {
 		return Outcome{}, err
 	}
 	w := write{client: t.client, namespace: t.Namespace, advice: "commit it again: a transaction commits at most once"}
-	if names.IsName(t.Ref) {
+	if names.IsName(t.Ref) && t.BranchID == 0 {
 		w.advice = "merge it again, unless a new branch has been given its name: a branch is merged at most once"
 	}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
-		in := &varvepb.CommitTransactionRequest{Namespace: t.Namespace, Transaction: t.Ref, Options: options.encode(id), OnConflict: string(options.OnConflict)}
+		in := &varvepb.CommitTransactionRequest{
+			Namespace: t.Namespace, Transaction: t.Ref, BranchId: t.BranchID, Options: options.encode(id), OnConflict: string(options.OnConflict),
+		}
 		return t.client.call(ctx, gateway, "CommitTransaction", in, out)
 	}
 	return w.run(ctx)
@@ -172,7 +181,7 @@ func (t *Transaction) Abort(ctx context.Context) error {
 		// A branch's name can be given again, so a late copy of this request must do nothing.
 		w := write{client: t.client, namespace: t.Namespace, advice: "delete it again, unless a new branch has been given its name"}
 		w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
-			in.RequestId = id
+			in.RequestId, in.BranchId = id, t.BranchID
 			return t.client.call(ctx, gateway, "AbortTransaction", in, &varvepb.AbortTransactionResponse{})
 		}
 		_, err := w.run(ctx)
@@ -223,6 +232,6 @@ func (c *Client) awaitIdle(ctx context.Context, transaction Address) {
 func decodeTransaction(t *varvepb.Transaction) TransactionInfo {
 	return TransactionInfo{
 		Ref: t.Ref, Base: t.Base, State: t.State, Changes: t.Changes, StagedBytes: t.StagedBytes,
-		TTL: decodeMs(t.TtlMs), Idle: decodeMs(t.IdleMs), Began: decodeTime(t.BeganUnixMs), Author: t.Author,
+		TTL: decodeMs(t.TtlMs), Idle: decodeMs(t.IdleMs), Began: decodeTime(t.BeganUnixMs), Author: t.Author, BranchID: t.GetBranchId(),
 	}
 }

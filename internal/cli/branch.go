@@ -11,10 +11,22 @@ import (
 )
 
 func (a *app) branchCommand() *cobra.Command {
+	var meant branchFlags
+	merge := a.committing("merge varve://NS@NAME",
+		"Make one version of all that a branch changed, which ends the branch; with --key or --branch-id it is safe to repeat", meant.parse)
+	remove := a.writing("rm varve://NS@NAME", "Delete a branch, and all that was written to it", 1,
+		func(ctx context.Context, c *client.Client, args []string) error {
+			t, err := meant.parse(c, args[0])
+			if err != nil {
+				return err
+			}
+			return a.removeBranch(ctx, t)
+		})
+	meant.addTo(merge)
+	meant.addTo(remove)
 	command := parent("branch", "Work apart for as long as you like, and merge it as one commit",
 		a.writing("create varve://NS[@REF] NAME", "Make a branch at the newest version, or at any other that is kept", 2, a.createBranch),
-		a.committing("merge varve://NS@NAME", "Make one version of all that a branch changed, which ends the branch; it is safe to repeat", parseBranch),
-		a.writing("rm varve://NS@NAME", "Delete a branch, and all that was written to it", 1, a.removeBranch),
+		merge, remove,
 		a.reading("ls NS", "List a namespace's branches", 1, inNamespace(a.listBranches)),
 	)
 	command.Long = `A branch is a transaction that has a name and does not expire. Any command reads and writes it at varve://NS@NAME/PATH,
@@ -36,8 +48,8 @@ func (a *app) createBranch(ctx context.Context, c *client.Client, args []string)
 	if err != nil {
 		return err
 	}
-	return a.print(branchJSON{Name: t.Ref, TransactionInfo: client.TransactionInfo{Ref: t.Ref, Base: t.Base, State: "open", Author: authorOr("")}},
-		func(p page) { p.line("%s begins at version %d", t.Address(""), t.Base) })
+	info := client.TransactionInfo{Ref: t.Ref, Base: t.Base, State: "open", Author: authorOr(""), BranchID: t.BranchID}
+	return a.print(branchJSON{t.Ref, info}, func(p page) { p.line("%s begins at version %d, and has the ID %d", t.Address(""), t.Base, t.BranchID) })
 }
 
 type branchJSON struct {
@@ -45,11 +57,7 @@ type branchJSON struct {
 	client.TransactionInfo
 }
 
-func (a *app) removeBranch(ctx context.Context, c *client.Client, args []string) error {
-	t, err := parseBranch(c, args[0])
-	if err != nil {
-		return err
-	}
+func (a *app) removeBranch(ctx context.Context, t *client.Transaction) error {
 	said := "deleted the branch %s of %s"
 	if err := t.Abort(ctx); errs.Is(err, errs.Conflict) {
 		said = "the branch %s of %s has been merged, and is gone already"
@@ -69,17 +77,26 @@ func (a *app) listBranches(ctx context.Context, c *client.Client, args []string)
 		branches[i] = branchJSON{t.Ref, t}
 	}
 	return a.print(branches, func(p page) {
-		p.line("NAME\tBASE\tCHANGES\tCREATED\tAUTHOR")
+		p.line("NAME\tBASE\tCHANGES\tCREATED\tAUTHOR\tID")
 		for _, t := range open {
-			p.line("%s\tv%d\t%d\t%s\t%s", t.Ref, t.Base, t.Changes, formatTime(t.Began), printable(t.Author))
+			p.line("%s\tv%d\t%d\t%s\t%s\t%d", t.Ref, t.Base, t.Changes, formatTime(t.Began), printable(t.Author), t.BranchID)
 		}
 	})
 }
 
-func parseBranch(c *client.Client, text string) (*client.Transaction, error) {
+// branchFlags say which of the branches that have had a name is meant.
+type branchFlags struct{ id uint64 }
+
+func (f *branchFlags) addTo(command *cobra.Command) {
+	command.Flags().Uint64Var(&f.id, "branch-id", 0, "only the branch with this `ID`, as create and ls print it (default: the last that was given the name)")
+}
+
+func (f *branchFlags) parse(c *client.Client, text string) (*client.Transaction, error) {
 	address, err := parseVersionOf(text)
 	if err == nil && !names.IsName(address.Ref) {
 		err = invalid("%q names no branch: write varve://NS@NAME", text)
 	}
-	return c.Transaction(address.Namespace, address.Ref), err
+	t := c.Transaction(address.Namespace, address.Ref)
+	t.BranchID = f.id
+	return t, err
 }

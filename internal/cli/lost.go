@@ -22,7 +22,8 @@ func (a *app) lostCommand() *cobra.Command {
 			return a.print(files, func(p page) { describeLost(p, files) })
 		}))
 	command.Long = `List, by path and version, the files that cannot be read because more shards are gone than their protection
-covers. Uploading the same content again, by put or sync and to any path, heals every version that has it.`
+covers. Uploading the same content again, by put or sync and to any path, heals every version that has it.
+If the file came as an S3 multipart upload, that must be from a file, and not from a pipe.`
 	return command
 }
 
@@ -44,6 +45,15 @@ func describeLost(p page, files []client.LostFile) {
 		}
 		p.line("%s\t%s\t%s\t%s", versions, formatBytes(f.Size), state, printable(f.Path))
 	}
+}
+
+// healParts comes before an upload of local files, which by itself would not heal those that came in parts.
+func (a *app) healParts(ctx context.Context, c *client.Client, namespace string, sources []client.Source, f *commitFlags) error {
+	sent, err := c.HealParts(ctx, namespace, sources, client.PublishOptions{Author: authorOr(f.options.Author), Protection: f.options.Protection})
+	if sent > 0 && err == nil && !a.json {
+		_, _ = fmt.Fprintf(a.stderr, "sent %s to heal lost files that had come in parts\n", formatBytes(sent))
+	}
+	return err
 }
 
 // writtenFile names a file by its path and the version that wrote it, which is 0 for a branch's own.

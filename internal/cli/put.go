@@ -27,6 +27,7 @@ type putter struct {
 	batch
 	contentType string
 	metadata    map[string]string
+	sources     []client.Source
 }
 
 func (a *app) putCommand() *cobra.Command {
@@ -45,6 +46,9 @@ func (a *app) putCommand() *cobra.Command {
 			}
 			if err != nil {
 				return localError(err)
+			}
+			if err := a.healParts(ctx, c, to.Namespace, p.sources, &p.commitFlags); err != nil {
+				return err
 			}
 			return a.commit(ctx, c, to, p.batch, &p.commitFlags)
 		})
@@ -65,7 +69,7 @@ read and a name that cannot be a path are all reported, and then nothing is publ
 func (p *putter) add(to string, source client.Source, size int64, a attributes) {
 	contentType := cmp.Or(p.contentType, guessType(to))
 	p.changes = append(p.changes, client.Put(to, source).WithContentType(contentType).WithMetadata(a.with(p.metadata)))
-	p.bytes += size
+	p.sources, p.bytes = append(p.sources, source), p.bytes+size
 }
 
 // guessType does not ask the machine's own table: the type is part of what an idempotency key compares,

@@ -27,6 +27,8 @@ type syncer struct {
 	unmatched map[string]localFile
 	// lost holds the files that cannot be read, and so are sent even if their hashes match.
 	lost map[writtenFile]bool
+	// heal is given the local files before that is looked up.
+	heal func([]client.Source) error
 
 	mu sync.Mutex
 	batch
@@ -73,6 +75,7 @@ func (a *app) syncCommand() *cobra.Command {
 			if err := names.CheckFolder(to.Path); err != nil {
 				return err
 			}
+			s.heal = func(sources []client.Source) error { return a.healParts(ctx, c, to.Namespace, sources, &s.commitFlags) }
 			bar := a.startProgress("comparing")
 			err = s.compare(ctx, c, args[0], to, bar)
 			bar.finish()
@@ -163,7 +166,7 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 			return err
 		}
 	}
-	if s.lost, err = lostAt(ctx, c, asked); err != nil {
+	if err := s.findLost(ctx, c, asked); err != nil {
 		return err
 	}
 	for page, err := range c.Pages(ctx, to, client.ListOptions{Recursive: true, Blocks: true, Metadata: true, Limit: pageFiles}) {
@@ -181,6 +184,20 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 	}
 	s.unmatched = nil
 	return nil
+}
+
+func (s *syncer) findLost(ctx context.Context, c *client.Client, at client.Address) (err error) {
+	if !s.dryRun {
+		sources := make([]client.Source, 0, len(s.unmatched))
+		for _, local := range s.unmatched {
+			sources = append(sources, local.source())
+		}
+		if err := s.heal(sources); err != nil {
+			return err
+		}
+	}
+	s.lost, err = lostAt(ctx, c, at)
+	return err
 }
 
 func (s *syncer) comparePage(ctx context.Context, files []client.File, blockSize int64, bar *progress) error {

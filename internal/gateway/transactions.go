@@ -37,7 +37,7 @@ func (g *Gateway) CommitTransaction(ctx context.Context, r *varvepb.CommitTransa
 	if err := checkRef(r.Transaction); err != nil {
 		return nil, err
 	}
-	commit := &pb.CommitTransaction{Transaction: r.Transaction, Options: logged(ctx, r.Options), OnConflict: r.OnConflict}
+	commit := &pb.CommitTransaction{Transaction: r.Transaction, Options: logged(ctx, r.Options), OnConflict: r.OnConflict, BranchId: r.BranchId}
 	return g.decide(ctx, r.Namespace, &pb.Command{Request: r.Options.GetRequestId(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
 }
 
@@ -46,7 +46,7 @@ func (g *Gateway) AbortTransaction(ctx context.Context, r *varvepb.TransactionRe
 	if names.IsName(r.Transaction) {
 		// A branch's name can be given again, so a late copy of this request must do nothing.
 		command := abortCommand(r.Transaction)
-		command.Request = r.RequestId
+		command.Request, command.GetAbort().BranchId = r.RequestId, r.BranchId
 		_, err := g.decide(ctx, r.Namespace, command)
 		return &varvepb.AbortTransactionResponse{}, err
 	}

@@ -164,8 +164,12 @@ type Entry struct {
 	CountsDeletion bool `protobuf:"varint,450,opt,name=counts_deletion,json=countsDeletion,proto3" json:"counts_deletion,omitempty"`
 	// A file that a fallback may have is refused as `unavailable`, not as `damaged`. Entries of format 3.10 and before lack this.
 	HeedsFallbacks bool `protobuf:"varint,485,opt,name=heeds_fallbacks,json=heedsFallbacks,proto3" json:"heeds_fallbacks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Branches of one name are told apart, by their IDs and by the keys of their merges. Entries of format 3.10 and before lack this.
+	TellsBranchesApart bool `protobuf:"varint,585,opt,name=tells_branches_apart,json=tellsBranchesApart,proto3" json:"tells_branches_apart,omitempty"`
+	// To raise the copies or the stripe is a raise, also where only a commit's own protection chooses them. Entries of format 3.10 and before lack this.
+	RaisesChosen  bool `protobuf:"varint,586,opt,name=raises_chosen,json=raisesChosen,proto3" json:"raises_chosen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -292,6 +296,20 @@ func (x *Entry) GetCountsDeletion() bool {
 func (x *Entry) GetHeedsFallbacks() bool {
 	if x != nil {
 		return x.HeedsFallbacks
+	}
+	return false
+}
+
+func (x *Entry) GetTellsBranchesApart() bool {
+	if x != nil {
+		return x.TellsBranchesApart
+	}
+	return false
+}
+
+func (x *Entry) GetRaisesChosen() bool {
+	if x != nil {
+		return x.RaisesChosen
 	}
 	return false
 }
@@ -1126,7 +1144,9 @@ type CommitTransaction struct {
 	// If it has to wait its turn, it is published only on a Vouch that follows its check. Entries of format 2.10 lack this.
 	AskAgain bool `protobuf:"varint,165,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// It names more than its gateway could have the stores read. It gets its turn only on a Vouch that they have.
-	Unread        bool `protobuf:"varint,166,opt,name=unread,proto3" json:"unread,omitempty"`
+	Unread bool `protobuf:"varint,166,opt,name=unread,proto3" json:"unread,omitempty"`
+	// As in the client's request.
+	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1221,13 @@ func (x *CommitTransaction) GetUnread() bool {
 		return x.Unread
 	}
 	return false
+}
+
+func (x *CommitTransaction) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
 }
 
 // Vouch brings the stores' answer to the question that a waiting commit has had since some entry. It does nothing if that is no longer open.
@@ -1313,7 +1340,9 @@ type Abort struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// A client asks for it, and the transaction is a spill. That ends only if the log is at work on it.
-	ByClient      bool `protobuf:"varint,90,opt,name=by_client,json=byClient,proto3" json:"by_client,omitempty"`
+	ByClient bool `protobuf:"varint,90,opt,name=by_client,json=byClient,proto3" json:"by_client,omitempty"`
+	// As in the client's request.
+	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1360,6 +1389,13 @@ func (x *Abort) GetByClient() bool {
 		return x.ByClient
 	}
 	return false
+}
+
+func (x *Abort) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
 }
 
 // Advance does a bounded share of the work that is due: jobs, the staged commit, expiry and cleanups.
@@ -5651,7 +5687,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xda\x03\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xb3\x04\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5667,7 +5703,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12&\n" +
 	"\x0eshort_searches\x18\xb4\x03 \x01(\bR\rshortSearches\x12(\n" +
 	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\x12(\n" +
-	"\x0fheeds_fallbacks\x18\xe5\x03 \x01(\bR\x0eheedsFallbacks\"\xda\v\n" +
+	"\x0fheeds_fallbacks\x18\xe5\x03 \x01(\bR\x0eheedsFallbacks\x121\n" +
+	"\x14tells_branches_apart\x18\xc9\x04 \x01(\bR\x12tellsBranchesApart\x12$\n" +
+	"\rraises_chosen\x18\xca\x04 \x01(\bR\fraisesChosen\"\xda\v\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5740,7 +5778,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\x12\x17\n" +
 	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\x12(\n" +
 	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
-	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\"\xf3\x01\n" +
+	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\"\x91\x02\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -5748,17 +5786,19 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"onConflict\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1c\n" +
 	"\task_again\x18\xa5\x01 \x01(\bR\baskAgain\x12\x17\n" +
-	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\"q\n" +
+	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\x12\x1c\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"q\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1f\n" +
 	"\vasked_index\x18\x02 \x01(\x04R\n" +
 	"askedIndex\x121\n" +
 	"\vunconfirmed\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
 	"\x05Renew\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"F\n" +
+	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"d\n" +
 	"\x05Abort\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
-	"\tby_client\x18Z \x01(\bR\bbyClient\"\t\n" +
+	"\tby_client\x18Z \x01(\bR\bbyClient\x12\x1c\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\t\n" +
 	"\aAdvance\"X\n" +
 	"\x04Swap\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12'\n" +

@@ -40,6 +40,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.ShortSearches = m.ShortSearches
 	r.CountsDeletion = m.CountsDeletion
 	r.HeedsFallbacks = m.HeedsFallbacks
+	r.TellsBranchesApart = m.TellsBranchesApart
+	r.RaisesChosen = m.RaisesChosen
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -457,6 +459,7 @@ func (m *CommitTransaction) CloneVT() *CommitTransaction {
 	r.OnConflict = m.OnConflict
 	r.AskAgain = m.AskAgain
 	r.Unread = m.Unread
+	r.BranchId = m.BranchId
 	if rhs := m.Options; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.CommitOptions }); ok {
 			r.Options = vtpb.CloneVT()
@@ -531,6 +534,7 @@ func (m *Abort) CloneVT() *Abort {
 	r := new(Abort)
 	r.Transaction = m.Transaction
 	r.ByClient = m.ByClient
+	r.BranchId = m.BranchId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2391,6 +2395,30 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RaisesChosen {
+		i--
+		if m.RaisesChosen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.TellsBranchesApart {
+		i--
+		if m.TellsBranchesApart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HeedsFallbacks {
 		i--
 		if m.HeedsFallbacks {
@@ -3539,6 +3567,13 @@ func (m *CommitTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Unread {
 		i--
 		if m.Unread {
@@ -3760,6 +3795,13 @@ func (m *Abort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ByClient {
 		i--
@@ -8651,6 +8693,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.HeedsFallbacks {
 		n += 3
 	}
+	if m.TellsBranchesApart {
+		n += 3
+	}
+	if m.RaisesChosen {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9187,6 +9235,9 @@ func (m *CommitTransaction) SizeVT() (n int) {
 	if m.Unread {
 		n += 3
 	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9243,6 +9294,9 @@ func (m *Abort) SizeVT() (n int) {
 	}
 	if m.ByClient {
 		n += 3
+	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11535,6 +11589,46 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeedsFallbacks = bool(v != 0)
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TellsBranchesApart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TellsBranchesApart = bool(v != 0)
+		case 586:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesChosen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesChosen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13951,6 +14045,25 @@ func (m *CommitTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unread = bool(v != 0)
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14270,6 +14383,25 @@ func (m *Abort) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByClient = bool(v != 0)
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -167,6 +167,9 @@ type Header struct {
 	Fallbacks uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	// About what it would write to delete every living file. Those that format 3.10 or before wrote are not in it.
 	DeletionBytes uint64 `protobuf:"varint,451,opt,name=deletion_bytes,json=deletionBytes,proto3" json:"deletion_bytes,omitempty"`
+	// Until `raised_index` is 0: all copies, or all stripes, are owed the settings' own, whatever the default protection is.
+	RaisesCopies  bool `protobuf:"varint,586,opt,name=raises_copies,json=raisesCopies,proto3" json:"raises_copies,omitempty"`
+	RaisesStripes bool `protobuf:"varint,587,opt,name=raises_stripes,json=raisesStripes,proto3" json:"raises_stripes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +587,20 @@ func (x *Header) GetDeletionBytes() uint64 {
 		return x.DeletionBytes
 	}
 	return 0
+}
+
+func (x *Header) GetRaisesCopies() bool {
+	if x != nil {
+		return x.RaisesCopies
+	}
+	return false
+}
+
+func (x *Header) GetRaisesStripes() bool {
+	if x != nil {
+		return x.RaisesStripes
+	}
+	return false
 }
 
 // StagedCommit is the commit of a transaction that is too large for one entry. It is first checked for
@@ -2609,7 +2626,9 @@ type Fate struct {
 	// Once it has failed, or been aborted.
 	Error *varvepb.Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// Beside that, for an upload that has become an object.
-	Completed     *Completion `protobuf:"bytes,110,opt,name=completed,proto3" json:"completed,omitempty"`
+	Completed *Completion `protobuf:"bytes,110,opt,name=completed,proto3" json:"completed,omitempty"`
+	// The lease that a branch had, once it has ended. That is its ID.
+	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2670,6 +2689,13 @@ func (x *Fate) GetCompleted() *Completion {
 		return x.Completed
 	}
 	return nil
+}
+
+func (x *Fate) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
 }
 
 // Store is what the log has been told of a node.
@@ -2905,7 +2931,9 @@ type Key struct {
 	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// For a call: the attempt that succeeded.
-	Attempt       *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The names of the last few branches whose merges were answered with this version.
+	Branches      []string `protobuf:"bytes,585,rep,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2957,6 +2985,13 @@ func (x *Key) GetVersion() uint64 {
 func (x *Key) GetAttempt() *Attempt {
 	if x != nil {
 		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Key) GetBranches() []string {
+	if x != nil {
+		return x.Branches
 	}
 	return nil
 }
@@ -3030,7 +3065,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x83\x0f\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xd1\x0f\n" +
 	"\x06Header\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
@@ -3096,7 +3131,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
 	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\x12&\n" +
-	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\"\xfe\x04\n" +
+	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\x12$\n" +
+	"\rraises_copies\x18\xca\x04 \x01(\bR\fraisesCopies\x12&\n" +
+	"\x0eraises_stripes\x18\xcb\x04 \x01(\bR\rraisesStripes\"\xfe\x04\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -3278,12 +3315,13 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	" \x01(\bR\aimplied\x12\x18\n" +
 	"\awritten\x18x \x01(\x04R\awritten\x12\x14\n" +
 	"\x05moved\x18y \x01(\bR\x05movedB\r\n" +
-	"\v_if_version\"\x98\x01\n" +
+	"\v_if_version\"\xb6\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x129\n" +
-	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\"\xad\x03\n" +
+	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\x12\x1c\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\xad\x03\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
@@ -3306,11 +3344,12 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04used\x18\x1f \x01(\bR\x04used\"@\n" +
 	"\bOutcomes\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\fR\brequests\x12\x18\n" +
-	"\aresults\x18\x02 \x03(\fR\aresults\"v\n" +
+	"\aresults\x18\x02 \x03(\fR\aresults\"\x93\x01\n" +
 	"\x03Key\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
-	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\"R\n" +
+	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12\x1b\n" +
+	"\bbranches\x18\xc9\x04 \x03(\tR\bbranches\"R\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\x1b\n" +

@@ -76,6 +76,8 @@ func (m *Header) CloneVT() *Header {
 	r.RecodablePackBytes = m.RecodablePackBytes
 	r.Fallbacks = m.Fallbacks
 	r.DeletionBytes = m.DeletionBytes
+	r.RaisesCopies = m.RaisesCopies
+	r.RaisesStripes = m.RaisesStripes
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Settings }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -800,6 +802,7 @@ func (m *Fate) CloneVT() *Fate {
 	r.Lease = m.Lease
 	r.Version = m.Version
 	r.Completed = m.Completed.CloneVT()
+	r.BranchId = m.BranchId
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -892,6 +895,11 @@ func (m *Key) CloneVT() *Key {
 		copy(tmpBytes, rhs)
 		r.Fingerprint = tmpBytes
 	}
+	if rhs := m.Branches; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Branches = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -955,6 +963,30 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RaisesStripes {
+		i--
+		if m.RaisesStripes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.RaisesCopies {
+		i--
+		if m.RaisesCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.DeletionBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionBytes))
@@ -3401,6 +3433,13 @@ func (m *Fate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Completed != nil {
 		size, err := m.Completed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3672,6 +3711,17 @@ func (m *Key) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Branches) > 0 {
+		for iNdEx := len(m.Branches) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Branches[iNdEx])
+			copy(dAtA[i:], m.Branches[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Branches[iNdEx])))
+			i--
+			dAtA[i] = 0x24
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if m.Attempt != nil {
 		size, err := m.Attempt.MarshalToSizedBufferVT(dAtA[:i])
@@ -3946,6 +3996,12 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.DeletionBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletionBytes))
+	}
+	if m.RaisesCopies {
+		n += 3
+	}
+	if m.RaisesStripes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4770,6 +4826,9 @@ func (m *Fate) SizeVT() (n int) {
 		l = m.Completed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4870,6 +4929,12 @@ func (m *Key) SizeVT() (n int) {
 	if m.Attempt != nil {
 		l = m.Attempt.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Branches) > 0 {
+		for _, s := range m.Branches {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6165,6 +6230,46 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 586:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesCopies = bool(v != 0)
+		case 587:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesStripes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesStripes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11167,6 +11272,25 @@ func (m *Fate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11809,6 +11933,38 @@ func (m *Key) UnmarshalVT(dAtA []byte) error {
 			if err := m.Attempt.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 585:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Branches", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Branches = append(m.Branches, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -396,7 +396,9 @@ type Outcome struct {
 	Replayed bool   `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	LoggedMs uint64 `protobuf:"varint,3,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
 	// The ref of the transaction that was begun.
-	Transaction   string `protobuf:"bytes,4,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Transaction string `protobuf:"bytes,4,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// If that is a branch: what tells it from others that have had its name, or will.
+	BranchId      *uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3,oneof" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *Outcome) GetTransaction() string {
 		return x.Transaction
 	}
 	return ""
+}
+
+func (x *Outcome) GetBranchId() uint64 {
+	if x != nil && x.BranchId != nil {
+		return *x.BranchId
+	}
+	return 0
 }
 
 type InitRequest struct {
@@ -552,7 +561,9 @@ type ListLostRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The last page's `next`.
-	From          []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// Only the files whose blocks are not cut at the block size, as S3's multipart uploads leave them, and with those blocks.
+	Uneven        bool `protobuf:"varint,588,opt,name=uneven,proto3" json:"uneven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +610,13 @@ func (x *ListLostRequest) GetFrom() []byte {
 		return x.From
 	}
 	return nil
+}
+
+func (x *ListLostRequest) GetUneven() bool {
+	if x != nil {
+		return x.Uneven
+	}
+	return false
 }
 
 type ListLostResponse struct {
@@ -665,7 +683,9 @@ type LostFile struct {
 	// Not all that it lacks is known to be gone: it reads again if nodes that are down return with their disks.
 	MayReturn bool `protobuf:"varint,5,opt,name=may_return,json=mayReturn,proto3" json:"may_return,omitempty"`
 	// The branch whose own file it is. It then has no versions.
-	Branch        string `protobuf:"bytes,310,opt,name=branch,proto3" json:"branch,omitempty"`
+	Branch string `protobuf:"bytes,310,opt,name=branch,proto3" json:"branch,omitempty"`
+	// Only if `uneven` ones were asked for. To upload each as a file of its own, in a transaction that is then aborted, heals it.
+	Blocks        []*Block `protobuf:"bytes,588,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +760,13 @@ func (x *LostFile) GetBranch() string {
 		return x.Branch
 	}
 	return ""
+}
+
+func (x *LostFile) GetBlocks() []*Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
 }
 
 type Grant struct {
@@ -5561,7 +5588,9 @@ type CommitTransactionRequest struct {
 	// What becomes of a path that another commit has changed since the base. If this is empty, it is a conflict. "ours" makes
 	// it what the transaction sees there, unless it was written on a condition. "theirs" leaves it as the newest version has it,
 	// unless a file was moved there.
-	OnConflict    string `protobuf:"bytes,4,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
+	OnConflict string `protobuf:"bytes,4,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
+	// Which branch of that name is meant. Without it, a name means the last branch that was given it.
+	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5624,12 +5653,21 @@ func (x *CommitTransactionRequest) GetOnConflict() string {
 	return ""
 }
 
+func (x *CommitTransactionRequest) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
 type TransactionRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Namespace   string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Transaction string                 `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For the abort of a branch, which must not meet a later branch of the same name.
-	RequestId     *RequestId `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId *RequestId `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// For an abort: which branch of that name is meant. Without it, a name means the last branch that was given it.
+	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5683,6 +5721,13 @@ func (x *TransactionRequest) GetRequestId() *RequestId {
 		return x.RequestId
 	}
 	return nil
+}
+
+func (x *TransactionRequest) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
 }
 
 type AbortTransactionResponse struct {
@@ -5829,10 +5874,12 @@ type Transaction struct {
 	Changes     uint64 `protobuf:"varint,4,opt,name=changes,proto3" json:"changes,omitempty"`
 	StagedBytes uint64 `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// 0 for a branch.
-	TtlMs         uint64 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	IdleMs        uint64 `protobuf:"varint,7,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
-	BeganUnixMs   int64  `protobuf:"varint,8,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
-	Author        string `protobuf:"bytes,9,opt,name=author,proto3" json:"author,omitempty"`
+	TtlMs       uint64 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	IdleMs      uint64 `protobuf:"varint,7,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	BeganUnixMs int64  `protobuf:"varint,8,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
+	Author      string `protobuf:"bytes,9,opt,name=author,proto3" json:"author,omitempty"`
+	// As in the Outcome of a branch's beginning.
+	BranchId      *uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3,oneof" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5928,6 +5975,13 @@ func (x *Transaction) GetAuthor() string {
 		return x.Author
 	}
 	return ""
+}
+
+func (x *Transaction) GetBranchId() uint64 {
+	if x != nil && x.BranchId != nil {
+		return *x.BranchId
+	}
+	return 0
 }
 
 type AuditRequest struct {
@@ -6149,23 +6203,27 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tRequestId\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\x06R\vnamespaceId\x12\x19\n" +
 	"\bbirth_ms\x18\x02 \x01(\x04R\abirthMs\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"~\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"\xaf\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1b\n" +
 	"\tlogged_ms\x18\x03 \x01(\x04R\bloggedMs\x12 \n" +
-	"\vtransaction\x18\x04 \x01(\tR\vtransaction\"#\n" +
+	"\vtransaction\x18\x04 \x01(\tR\vtransaction\x12!\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04H\x00R\bbranchId\x88\x01\x01B\f\n" +
+	"\n" +
+	"_branch_id\"#\n" +
 	"\vInitRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"-\n" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"C\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\\\n" +
 	"\x0fListLostRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\fR\x04from\"P\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x17\n" +
+	"\x06uneven\x18\xcc\x04 \x01(\bR\x06uneven\"P\n" +
 	"\x10ListLostResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.varve.v1.LostFileR\x05files\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\xb2\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xdc\x01\n" +
 	"\bLostFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
@@ -6173,7 +6231,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\runtil_version\x18\x04 \x01(\x04R\funtilVersion\x12\x1d\n" +
 	"\n" +
 	"may_return\x18\x05 \x01(\bR\tmayReturn\x12\x17\n" +
-	"\x06branch\x18\xb6\x02 \x01(\tR\x06branch\"L\n" +
+	"\x06branch\x18\xb6\x02 \x01(\tR\x06branch\x12(\n" +
+	"\x06blocks\x18\xcc\x04 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"L\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x05right\x18\x02 \x01(\x0e2\x0f.varve.v1.RightR\x05right\"\xb6\x01\n" +
@@ -6589,24 +6648,26 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x03ref\x18\x05 \x01(\tR\x03ref\x12\x16\n" +
 	"\x06author\x18\x06 \x01(\tR\x06author\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06branch\x18\b \x01(\tR\x06branch\"\xae\x01\n" +
+	"\x06branch\x18\b \x01(\tR\x06branch\"\xcc\x01\n" +
 	"\x18CommitTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x03 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
 	"\von_conflict\x18\x04 \x01(\tR\n" +
-	"onConflict\"\x88\x01\n" +
+	"onConflict\x12\x1c\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\xa6\x01\n" +
 	"\x12TransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x122\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"\x1a\n" +
+	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x1c\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\x1a\n" +
 	"\x18AbortTransactionResponse\"S\n" +
 	"\x17ListTransactionsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
 	"\bbranches\x18\x02 \x01(\bR\bbranches\"U\n" +
 	"\x18ListTransactionsResponse\x129\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x15.varve.v1.TransactionR\ftransactions\"\xf2\x01\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x15.varve.v1.TransactionR\ftransactions\"\xa3\x02\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x14\n" +
@@ -6616,7 +6677,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\x12\x17\n" +
 	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\x12\"\n" +
 	"\rbegan_unix_ms\x18\b \x01(\x03R\vbeganUnixMs\x12\x16\n" +
-	"\x06author\x18\t \x01(\tR\x06author\",\n" +
+	"\x06author\x18\t \x01(\tR\x06author\x12!\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04H\x00R\bbranchId\x88\x01\x01B\f\n" +
+	"\n" +
+	"_branch_id\",\n" +
 	"\fAuditRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xf8\x02\n" +
 	"\rAuditResponse\x12\x14\n" +
@@ -6789,131 +6853,132 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	2,  // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
 	3,  // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
 	10, // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	0,  // 3: varve.v1.Grant.right:type_name -> varve.v1.Right
-	11, // 4: varve.v1.Key.grants:type_name -> varve.v1.Grant
-	11, // 5: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
-	11, // 6: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
-	12, // 7: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
-	28, // 8: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	29, // 9: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	27, // 10: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
-	22, // 11: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	86, // 12: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
-	23, // 13: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
-	23, // 14: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
-	24, // 15: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
-	25, // 16: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
-	26, // 17: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	87, // 18: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
-	29, // 19: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	39, // 20: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	39, // 21: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	40, // 22: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	40, // 23: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	41, // 24: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	40, // 25: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	4,  // 26: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	40, // 27: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	50, // 28: varve.v1.Change.put:type_name -> varve.v1.Put
-	51, // 29: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	52, // 30: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	53, // 31: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	88, // 32: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	4,  // 33: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	49, // 34: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	54, // 35: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	49, // 36: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	54, // 37: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	61, // 38: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,  // 39: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	60, // 40: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	61, // 41: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	89, // 42: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	61, // 43: varve.v1.File.blocks:type_name -> varve.v1.Block
-	60, // 44: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	4,  // 45: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,  // 46: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	68, // 47: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	71, // 48: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	74, // 49: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	61, // 50: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,  // 51: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	54, // 52: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,  // 53: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	83, // 54: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,  // 55: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20, // 56: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30, // 57: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32, // 58: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33, // 59: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35, // 60: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	37, // 61: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	13, // 62: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14, // 63: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15, // 64: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16, // 65: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18, // 66: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	42, // 67: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	43, // 68: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	44, // 69: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	46, // 70: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	47, // 71: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	55, // 72: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	57, // 73: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	58, // 74: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	62, // 75: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	69, // 76: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	72, // 77: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	75, // 78: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	84, // 79: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,  // 80: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	77, // 81: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	78, // 82: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	79, // 83: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	79, // 84: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	81, // 85: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	64, // 86: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	65, // 87: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	66, // 88: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,  // 89: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21, // 90: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31, // 91: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29, // 92: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34, // 93: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	36, // 94: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	38, // 95: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	12, // 96: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12, // 97: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12, // 98: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17, // 99: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19, // 100: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	41, // 101: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	41, // 102: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	45, // 103: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	41, // 104: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	48, // 105: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,  // 106: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,  // 107: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	59, // 108: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	63, // 109: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	70, // 110: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	73, // 111: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	76, // 112: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	85, // 113: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,  // 114: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,  // 115: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,  // 116: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	80, // 117: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	83, // 118: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	82, // 119: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,  // 120: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,  // 121: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	67, // 122: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	89, // [89:123] is the sub-list for method output_type
-	55, // [55:89] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	61, // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	0,  // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
+	11, // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
+	11, // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
+	11, // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
+	12, // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
+	28, // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	29, // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	27, // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	22, // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
+	86, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	23, // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
+	23, // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
+	24, // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
+	25, // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
+	26, // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
+	87, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	29, // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	39, // 21: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	39, // 22: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	40, // 23: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	40, // 24: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	41, // 25: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	40, // 26: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	4,  // 27: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	40, // 28: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	50, // 29: varve.v1.Change.put:type_name -> varve.v1.Put
+	51, // 30: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	52, // 31: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	53, // 32: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	88, // 33: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	4,  // 34: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	49, // 35: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	54, // 36: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	49, // 37: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	54, // 38: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	61, // 39: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	4,  // 40: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	60, // 41: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	61, // 42: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	89, // 43: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	61, // 44: varve.v1.File.blocks:type_name -> varve.v1.Block
+	60, // 45: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	4,  // 46: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,  // 47: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	68, // 48: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	71, // 49: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	74, // 50: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	61, // 51: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,  // 52: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	54, // 53: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,  // 54: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	83, // 55: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	6,  // 56: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20, // 57: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30, // 58: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32, // 59: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33, // 60: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35, // 61: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	37, // 62: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	13, // 63: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14, // 64: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15, // 65: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16, // 66: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18, // 67: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	42, // 68: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	43, // 69: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	44, // 70: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	46, // 71: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	47, // 72: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	55, // 73: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	57, // 74: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	58, // 75: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	62, // 76: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	69, // 77: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	72, // 78: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	75, // 79: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	84, // 80: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,  // 81: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	77, // 82: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	78, // 83: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	79, // 84: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	79, // 85: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	81, // 86: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	64, // 87: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	65, // 88: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	66, // 89: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	7,  // 90: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21, // 91: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31, // 92: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29, // 93: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34, // 94: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	36, // 95: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	38, // 96: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	12, // 97: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12, // 98: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12, // 99: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17, // 100: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19, // 101: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	41, // 102: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	41, // 103: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	45, // 104: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	41, // 105: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	48, // 106: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,  // 107: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,  // 108: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	59, // 109: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	63, // 110: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	70, // 111: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	73, // 112: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	76, // 113: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	85, // 114: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,  // 115: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,  // 116: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,  // 117: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	80, // 118: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	83, // 119: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	82, // 120: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,  // 121: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,  // 122: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	67, // 123: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	90, // [90:124] is the sub-list for method output_type
+	56, // [56:90] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -6921,6 +6986,7 @@ func file_varvepb_varve_proto_init() {
 	if File_varvepb_varve_proto != nil {
 		return
 	}
+	file_varvepb_varve_proto_msgTypes[4].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[13].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[31].OneofWrappers = []any{}
@@ -6940,6 +7006,7 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
+	file_varvepb_varve_proto_msgTypes[82].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

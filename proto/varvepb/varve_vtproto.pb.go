@@ -121,6 +121,10 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Replayed = m.Replayed
 	r.LoggedMs = m.LoggedMs
 	r.Transaction = m.Transaction
+	if rhs := m.BranchId; rhs != nil {
+		tmpVal := *rhs
+		r.BranchId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -172,6 +176,7 @@ func (m *ListLostRequest) CloneVT() *ListLostRequest {
 	}
 	r := new(ListLostRequest)
 	r.Namespace = m.Namespace
+	r.Uneven = m.Uneven
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -227,6 +232,13 @@ func (m *LostFile) CloneVT() *LostFile {
 	r.UntilVersion = m.UntilVersion
 	r.MayReturn = m.MayReturn
 	r.Branch = m.Branch
+	if rhs := m.Blocks; rhs != nil {
+		tmpContainer := make([]*Block, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Blocks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1932,6 +1944,7 @@ func (m *CommitTransactionRequest) CloneVT() *CommitTransactionRequest {
 	r.Transaction = m.Transaction
 	r.Options = m.Options.CloneVT()
 	r.OnConflict = m.OnConflict
+	r.BranchId = m.BranchId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1951,6 +1964,7 @@ func (m *TransactionRequest) CloneVT() *TransactionRequest {
 	r.Namespace = m.Namespace
 	r.Transaction = m.Transaction
 	r.RequestId = m.RequestId.CloneVT()
+	r.BranchId = m.BranchId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2033,6 +2047,10 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.IdleMs = m.IdleMs
 	r.BeganUnixMs = m.BeganUnixMs
 	r.Author = m.Author
+	if rhs := m.BranchId; rhs != nil {
+		tmpVal := *rhs
+		r.BranchId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2395,6 +2413,13 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BranchId != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Transaction) > 0 {
 		i -= len(m.Transaction)
 		copy(dAtA[i:], m.Transaction)
@@ -2538,6 +2563,18 @@ func (m *ListLostRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Uneven {
+		i--
+		if m.Uneven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.From) > 0 {
 		i -= len(m.From)
 		copy(dAtA[i:], m.From)
@@ -2636,6 +2673,20 @@ func (m *LostFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Blocks) > 0 {
+		for iNdEx := len(m.Blocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Blocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x24
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.Branch) > 0 {
 		i -= len(m.Branch)
@@ -7135,6 +7186,13 @@ func (m *CommitTransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.OnConflict) > 0 {
 		i -= len(m.OnConflict)
 		copy(dAtA[i:], m.OnConflict)
@@ -7198,6 +7256,13 @@ func (m *TransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.RequestId != nil {
 		size, err := m.RequestId.MarshalToSizedBufferVT(dAtA[:i])
@@ -7383,6 +7448,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BranchId != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Author) > 0 {
 		i -= len(m.Author)
@@ -7708,6 +7780,9 @@ func (m *Outcome) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BranchId != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BranchId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7752,6 +7827,9 @@ func (m *ListLostRequest) SizeVT() (n int) {
 	l = len(m.From)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Uneven {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7802,6 +7880,12 @@ func (m *LostFile) SizeVT() (n int) {
 	l = len(m.Branch)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Blocks) > 0 {
+		for _, e := range m.Blocks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9622,6 +9706,9 @@ func (m *CommitTransactionRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9643,6 +9730,9 @@ func (m *TransactionRequest) SizeVT() (n int) {
 	if m.RequestId != nil {
 		l = m.RequestId.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9726,6 +9816,9 @@ func (m *Transaction) SizeVT() (n int) {
 	l = len(m.Author)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BranchId != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BranchId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10541,6 +10634,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Transaction = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BranchId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10812,6 +10925,26 @@ func (m *ListLostRequest) UnmarshalVT(dAtA []byte) error {
 				m.From = []byte{}
 			}
 			iNdEx = postIndex
+		case 588:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uneven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uneven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11122,6 +11255,40 @@ func (m *LostFile) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Branch = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 588:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Blocks = append(m.Blocks, &Block{})
+			if err := m.Blocks[len(m.Blocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -22475,6 +22642,25 @@ func (m *CommitTransactionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OnConflict = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22626,6 +22812,25 @@ func (m *TransactionRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23126,6 +23331,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Author = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BranchId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -73,7 +73,7 @@ func (f *Fleet) checkDrain(ctx context.Context, m *cluster.Map, leaving *cluster
 	var narrow, full, homeless []string
 	homeless = appendIf(leaving.Meta && hosts < min(len(m.Root()), leastRootVoters), homeless, rootName)
 	for _, s := range askAll(ctx, orderPatience, m, liveNamespaces(m), f.settings) {
-		if s.err != nil {
+		if s.err != nil && leaving.Store {
 			return errs.New(errs.Unavailable, "cannot tell what namespace %s needs: %v", s.ns.Name, s.err)
 		}
 		voters := min(len(s.ns.Replicas), int(s.ns.ReplicaSet.GetSize()))

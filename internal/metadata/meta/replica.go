@@ -118,6 +118,7 @@ func (r *replica) stamp(command []byte) []byte {
 		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
 		ShortOfRoom: r.server.shortOfRoom(r.group), NotesSetbacks: true, Halvings: r.pieces.halvings.Load(), RecheckRaises: !now.RaisesRechecked,
 		SharesStaging: true, CountsDeletion: true, ShortSearches: true, HeedsFallbacks: true,
+		TellsBranchesApart: true, RaisesChosen: true,
 	})
 }
 

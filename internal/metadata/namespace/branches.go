@@ -36,7 +36,12 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 		return failed(err)
 	}
 	s.pin(base, true)
-	return s.open(&pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.unixMs, Author: begin.Author}, never, base)
+	s.keepFormerFate(name)
+	result := s.open(&pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.unixMs, Author: begin.Author}, never, base)
+	if s.tellsBranchesApart {
+		result.Outcome.BranchId = new(s.index)
+	}
+	return result
 }
 
 func (s step) countBranches() (branches int) {

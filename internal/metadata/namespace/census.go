@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"encoding/hex"
 	"maps"
 	"slices"
 
@@ -81,9 +82,9 @@ func countHeld(counted *pb.Counted, l *layout, lost bool) {
 }
 
 // listLost goes through the living files, then the dead, and then those of branches. A page may end between any two.
-func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostResponse {
+func listLost(rows *tables.Reader, h *pb.Header, from []byte, uneven bool) *varvepb.ListLostResponse {
 	page, stores, known := &varvepb.ListLostResponse{}, loadStores(rows), blockRows{}
-	if h.MendedIndex == h.TroubleIndex && h.FaultyPacks == 0 {
+	if h.MendedIndex == h.TroubleIndex && h.FaultyPacks == 0 || uneven && len(from) == 0 && !anyLost(rows, &stores) {
 		return page
 	}
 	if len(from) == 0 || from[0] != tableFiles && from[0] != tableDeadFiles && from[0] != tableIntents {
@@ -97,9 +98,9 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostR
 	}
 	cursor := rows.Scan(from, tables.After(from[:1]))
 	defer cursor.Close()
-	branchOf := branchNames(rows)
+	branchOf, listedBlocks := branchNames(rows), 0
 	for ; cursor.Valid(); cursor.Next() {
-		if len(page.Files) == defaultPageFiles || spent(rows) && !bytes.Equal(cursor.Key(), from) {
+		if len(page.Files) == defaultPageFiles || listedBlocks >= MaxFileBlocks || spent(rows) && !bytes.Equal(cursor.Key(), from) {
 			page.Next = bytes.Clone(cursor.Key())
 			return page
 		}
@@ -110,6 +111,9 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostR
 			if cursor.Read(intent); !intent.Implied {
 				file = intent.File
 			}
+		}
+		if uneven && isEven(file.GetBlocks(), h.Settings.GetBlockSize()) {
+			continue
 		}
 		for _, b := range file.GetBlocks() {
 			pack := readPack(rows, known.named(rows, b.Sha256).Pack).Pack
@@ -123,7 +127,9 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostR
 			case tableIntents:
 				found.Path, found.Branch, found.FromVersion = string(cursor.Key()[numberedBytes:]), branchOf(numberOf(cursor.Key())), 0
 			}
-			page.Files = append(page.Files, found)
+			if page.Files = append(page.Files, found); uneven {
+				found.Blocks, listedBlocks = publicBlocks(file), listedBlocks+len(file.Blocks)
+			}
 		}
 	}
 	switch from[0] {
@@ -133,6 +139,28 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte) *varvepb.ListLostR
 		page.Next = tableKey(tableIntents)
 	}
 	return page
+}
+
+// anyLost spares an upload the way through all files, while packs are only degraded.
+func anyLost(rows *tables.Reader, stores *stores) bool {
+	for l := range layouts(rows, nil) {
+		if beyondParity(&l.sample, stores.missing) {
+			return true
+		}
+	}
+	return false
+}
+
+// isEven reports whether the blocks are those that an upload of the whole file would have.
+func isEven(blocks []*blockpb.Block, blockBytes uint32) bool {
+	return !slices.ContainsFunc(blocks[:max(0, len(blocks)-1)], func(b *blockpb.Block) bool { return b.Size != blockBytes })
+}
+
+func publicBlocks(file *pb.File) (blocks []*varvepb.Block) {
+	for _, b := range file.Blocks {
+		blocks = append(blocks, &varvepb.Block{Sha256: hex.EncodeToString(b.Sha256), Size: uint64(b.Size)})
+	}
+	return blocks
 }
 
 // branchNames gives "" for a lease that has ended, or is a transaction's, whose files no mere reader may know of.

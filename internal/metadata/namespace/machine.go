@@ -155,6 +155,7 @@ type step struct {
 	sharesStaging bool
 	// So are these.
 	countsDeletion, shortSearches, heedsFallbacks bool
+	tellsBranchesApart, raisesChosen              bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -203,6 +204,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	s.sharesStaging, s.countsDeletion, s.shortSearches = entry.SharesStaging, entry.CountsDeletion, entry.ShortSearches
 	s.heedsFallbacks = entry.HeedsFallbacks
+	s.tellsBranchesApart, s.raisesChosen = entry.TellsBranchesApart, entry.RaisesChosen
 	if entry.RecheckRaises {
 		s.recheckRaises()
 	}

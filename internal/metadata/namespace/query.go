@@ -122,7 +122,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListHeld:
 		q.answer.Held = listHeld(q.rows, op.ListHeld)
 	case *pb.Query_ListLost:
-		q.answer.Lost = listLost(q.rows, q.header, op.ListLost.GetFrom())
+		q.answer.Lost = listLost(q.rows, q.header, op.ListLost.GetFrom(), op.ListLost.GetUneven())
 	case *pb.Query_Judge:
 		q.answer.Verdicts, err = judge(q.rows, q.header, op.Judge.GetNames())
 	case *pb.Query_Survey:

@@ -25,6 +25,35 @@ func raises(before, after *varvepb.Settings) bool {
 	return false
 }
 
+// raiseChosen notes a raise of the copies or the stripe, which a commit can choose though the default protection does not.
+// Where the default changes too, the weak blocks may have chosen nothing, and go to the new default.
+func (s step) raiseChosen(before, after *varvepb.Settings) {
+	h := s.header
+	copies := after.Copies.GetParity() > before.Copies.GetParity()
+	stripes := after.Stripe.GetParity() > before.Stripe.GetParity()
+	if !s.raisesChosen || h.PackBytes == 0 || !copies && !stripes {
+		return
+	}
+	if h.RaisedIndex = s.index; before.GetProtection() == after.GetProtection() {
+		h.RaisesCopies, h.RaisesStripes = h.RaisesCopies || copies, h.RaisesStripes || stripes
+	}
+}
+
+// chosenInstead returns the raised scheme of a pack's own kind, if that serves its blocks better than `owed`, or else nil.
+func chosenInstead(h *pb.Header, stores *stores, had, owed *block.Scheme) *block.Scheme {
+	var own *block.Scheme
+	switch copies, stripe := h.Settings.GetCopies(), h.Settings.GetStripe(); {
+	case h.RaisesCopies && had.GetData() == 1 && copies.GetParity() > owed.GetParity():
+		own = copies
+	case h.RaisesStripes && had.GetData() > 1 && stripe.GetParity() >= owed.GetParity():
+		own = stripe
+	}
+	if own.GetParity() <= had.GetParity() || block.Width(own) > stores.machines || stores.exposes(had, own) {
+		return nil
+	}
+	return own
+}
+
 // mayBeWeak reports whether a pass is called for.
 func mayBeWeak(h *pb.Header) bool { return h.RaisedIndex != 0 || doubtsOldRaise(h) }
 
@@ -42,11 +71,15 @@ func (s step) recheckRaises() {
 }
 
 // stronger returns the scheme that a block of this pack should move to, or nil if it is strong enough.
-func stronger(settings *varvepb.Settings, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+func stronger(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+	settings := h.Settings
 	had, owed := row.Pack.GetScheme(), block.SchemeFor(settings, "", int(blockBytes))
 	// Small blocks end in stripes, and these are not in the queue for that.
 	if row.RecodableMs == 0 && recodes(settings) && !stores.exposes(settings.Copies, settings.Stripe) {
 		owed = settings.Stripe
+	}
+	if own := chosenInstead(h, stores, had, owed); own != nil {
+		return own
 	}
 	if owed.GetParity() <= had.GetParity() || stores.exposes(had, owed) {
 		return nil
@@ -66,9 +99,9 @@ func awaitsZones(rows *tables.Reader, settings *varvepb.Settings, stores *stores
 // strongerInPass is stronger for the leader's pass, which also takes the queued copies that are older than the settings. A re-coding
 // of those into the stripe of that time may be on its way, and nothing would follow it if it arrived after the pass.
 func strongerInPass(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
-	owed := stronger(h.Settings, stores, row, blockBytes)
+	owed := stronger(h, stores, row, blockBytes)
 	if owed == nil && row.RecodableMs != 0 && row.Pack.GetId().GetLease() < h.SettingsIndex {
-		return stronger(h.Settings, stores, &pb.Pack{Pack: row.Pack}, blockBytes)
+		return stronger(h, stores, &pb.Pack{Pack: row.Pack}, blockBytes)
 	}
 	return owed
 }
@@ -141,14 +174,14 @@ func (s *surveyor) addWeak(found *pb.Weak, row *pb.Pack, start *pb.PackOffset, s
 func (s step) noteWeak(pack *blockpb.Pack) {
 	row := &pb.Pack{}
 	if s.header.RaisedIndex != 0 && s.rows.Get(packKey(pack.Id), row) &&
-		slices.ContainsFunc(pack.Blocks, func(b *blockpb.Block) bool { return stronger(s.header.Settings, &s.stores, row, b.Size) != nil }) {
+		slices.ContainsFunc(pack.Blocks, func(b *blockpb.Block) bool { return stronger(s.header, &s.stores, row, b.Size) != nil }) {
 		s.header.RaisedIndex = s.index
 	}
 }
 
 func (s step) raised(raised *pb.Raised) *pb.Result {
 	if raised.GetRaisedIndex() == s.header.RaisedIndex {
-		s.header.RaisedIndex = 0
+		s.header.RaisedIndex, s.header.RaisesCopies, s.header.RaisesStripes = 0, false, false
 	}
 	return &pb.Result{}
 }

@@ -162,10 +162,13 @@ func replayed(version uint64) *pb.Result {
 
 // useKey records that a key has made the head.
 func (s step) useKey(key string, fingerprint []byte) {
-	if key == "" {
-		return
+	if key != "" {
+		s.keepKey(key, &pb.Key{Fingerprint: fingerprint, Version: s.header.Head})
 	}
-	s.batch.Put(textKey(tableKeys, key), &pb.Key{Fingerprint: fingerprint, Version: s.header.Head})
+}
+
+func (s step) keepKey(key string, row *pb.Key) {
+	s.batch.Put(textKey(tableKeys, key), row)
 	s.batch.Put(numberTextKey(tableKeyAges, s.header.LoggedMs, key), &pb.Mark{})
 	if s.header.OldestKeyMs == 0 {
 		s.header.OldestKeyMs = s.header.LoggedMs + 1

@@ -25,11 +25,17 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	if err := cmp.Or(CheckOptions(commit.GetOptions()), checkOnConflict(commit.GetOnConflict())); err != nil {
 		return failed(err)
 	}
-	switch fate, err := readFate(s.rows, s.header, ref); {
-	case fate == nil:
+	fate, err := s.fateMeant(ref, commit.GetBranchId())
+	if fate == nil {
 		return failed(errs.New(errs.Unknown, "%s", errs.From(err, errs.Unknown).Message))
+	}
+	switch byKey := s.replayMerge(commit, fate); {
+	case byKey != nil:
+		return byKey
 	case fate.Version != 0:
 		return replayed(fate.Version)
+	case err != nil && commit.GetBranchId() != 0:
+		return failed(err)
 	}
 	lease, err := s.use(ref)
 	if errs.Is(err, errs.NotFound) && strings.HasPrefix(ref, spillPrefix) {
@@ -140,6 +146,8 @@ func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOption
 	t := lease.Transaction
 	result := cmp.Or(s.replayCall(newCall(t.Call, fingerprintOf(t), t.Attempt)), s.prejudge(options, fingerprintOf(t)))
 	switch ended := s.checkCompletion(t.Completes); {
+	case result.GetOutcome() != nil:
+		s.noteMerge(t.Ref, options)
 	case result != nil:
 	case ended != nil:
 		result = failed(ended)
@@ -195,6 +203,7 @@ func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
 // publish makes the version. It costs the same however many intents there are.
 func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.CommitOptions) {
 	s.newVersion(options, fingerprintOf(lease.Transaction), l.Changes, false)
+	s.noteMerge(lease.Transaction.Ref, options)
 	s.recordCall(newCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.header.Head)
 	s.header.Files += uint64(l.Files)
 	s.header.Bytes += uint64(l.Bytes)

@@ -162,7 +162,7 @@ func (s step) renewTransaction(renew *pb.Renew) *pb.Result {
 // abort succeeds for any transaction that will never commit.
 func (s step) abort(abort *pb.Abort) *pb.Result {
 	ref := abort.GetTransaction()
-	fate, err := readFate(s.rows, s.header, ref)
+	fate, err := s.fateMeant(ref, abort.GetBranchId())
 	switch lease := s.leases.open[fate.GetLease()]; {
 	case lease != nil && abort.ByClient && lease.Transaction.Commit == nil && len(lease.Transaction.Jobs) == 0:
 		return failed(errs.New(errs.Conflict, "%s is a commit that is still being sent, and ends if its sender stops", ref))
@@ -205,6 +205,9 @@ func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 	t := lease.Transaction
 	s.dismissWaiter(t)
 	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
+		if t.Branch && s.tellsBranchesApart {
+			fate.BranchId = lease.Id
+		}
 		s.batch.Put(textKey(tableFates, t.Ref), fate)
 	} else {
 		s.batch.Delete(textKey(tableFates, t.Ref))
@@ -267,11 +270,13 @@ func DescribeTransaction(lease *pb.Lease, loggedMs uint64) *varvepb.Transaction 
 		state = "committing"
 	}
 	lifeMs := lease.LifeMs
+	var branchID *uint64
 	if t.GetBranch() {
-		lifeMs = 0
+		lifeMs, branchID = 0, new(lease.Id)
 	}
 	return &varvepb.Transaction{
 		Ref: t.GetRef(), Base: t.GetBase(), State: state, Changes: t.GetIntents(), StagedBytes: max(stagedBytes(lease), t.GetReservedBytes()),
 		TtlMs: lifeMs, IdleMs: loggedMs - min(loggedMs, lease.RenewedMs), BeganUnixMs: t.GetBeganUnixMs(), Author: t.GetAuthor(),
+		BranchId: branchID,
 	}
 }

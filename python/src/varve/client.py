@@ -159,11 +159,11 @@ class Client:
         fields = {"ttl_ms": math.ceil(ttl * 1000), "author": author, "bytes": size}
         return self._begin(Address.parse(namespace), fields, commit_options(message, author, key, if_head), on_conflict)
 
-    def join(self, address: Where, *, message: str = "", author: str = "", key: str = "") -> Transaction:
+    def join(self, address: Where, *, message: str = "", author: str = "", key: str = "", branch_id: int = 0) -> Transaction:
         """Returns a handle on a transaction or a branch that any process began. A `with` block around it commits it."""
         if (at := Address.parse(address)).path:
             raise Invalid(f"{at} has a path, but a transaction or a branch is joined, merged or deleted only as a whole")
-        return Transaction(self, at, None, commit_options(message, author, key, None))
+        return Transaction(self, at, None, commit_options(message, author, key, None), branch_id=branch_id)
 
     def create_branch(self, address: Where, name: str, *, author: str = "") -> Transaction:
         """Makes a transaction that has a name and does not expire, at the address's version. Its address is NAMESPACE@NAME."""
@@ -172,20 +172,27 @@ class Client:
         return self._begin(Address.parse(address), {"branch": name, "author": author}, {"message": f"merge {name}"})
 
     def merge_branch(
-        self, address: Where, *, message: str = "", author: str = "", key: str = "", on_conflict: OnConflict = ""
+        self,
+        address: Where,
+        *,
+        message: str = "",
+        author: str = "",
+        key: str = "",
+        on_conflict: OnConflict = "",
+        branch_id: int = 0,
     ) -> Outcome:
         """Makes one version of all that the branch has changed, which ends it. See Transaction.commit."""
         message = message or f"merge {Address.parse(address).ref}"
-        return self.join(address, message=message, author=author, key=key).commit(on_conflict=on_conflict)
+        return self.join(address, message=message, author=author, key=key, branch_id=branch_id).commit(on_conflict=on_conflict)
 
-    def delete_branch(self, address: Where) -> None:
+    def delete_branch(self, address: Where, *, branch_id: int = 0) -> None:
         """Drops all that was written to it. One that was merged is gone already."""
         with suppress(Conflict):
-            self.join(address).abort()
+            self.join(address, branch_id=branch_id).abort()
 
     def branches(self, namespace: str) -> list[Branch]:
         listed = self._ask(Address.parse(namespace), "ListTransactions", {"branches": True})["transactions"]
-        return [Branch._decode({**branch, "name": branch["ref"]}) for branch in listed]
+        return [Branch._decode({"branch_id": 0, **branch, "name": branch["ref"]}) for branch in listed]
 
     def _may_change(self, at: Address) -> bool:
         """Whether it lies in a transaction or a branch."""
@@ -198,7 +205,8 @@ class Client:
         request = {"namespace": at.namespace, "ref": at.ref, **fields}
         advice = "it is safe to begin another: one that nobody uses expires, and a branch's name is then reported as taken"
         begun = self._session.write(at.namespace, "BeginTransaction", lambda id: {**request, "request_id": id}, advice)
-        return Transaction(self, Address(at.namespace, begun["transaction"]), int(begun["version"]), options, on_conflict)
+        address, branch_id = Address(at.namespace, begun["transaction"]), int(begun.get("branch_id", 0))
+        return Transaction(self, address, int(begun["version"]), options, on_conflict, branch_id)
 
     # Reading
 

@@ -86,6 +86,8 @@ class Branch(_Record):
     changes: int
     began: datetime | None
     author: str
+    #: Tells it from other branches that have had its name, or will.
+    branch_id: int
 
 
 @dataclass(frozen=True)

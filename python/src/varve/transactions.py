@@ -38,6 +38,7 @@ class Transaction:
         base: int | None = None,
         options: Message | None = None,
         on_conflict: OnConflict = "",
+        branch_id: int = 0,
     ) -> None:
         if not (address.in_transaction or address.named):
             raise Invalid(f"{address} is in neither a transaction nor a branch")
@@ -46,6 +47,8 @@ class Transaction:
         self.namespace, self.ref = address.namespace, address.ref
         #: The version that it began at, if it was begun through this handle.
         self.base = base
+        #: It keeps `commit` and `abort` from a later branch of the same name. With 0 they mean the last that was given it.
+        self.branch_id = branch_id
         #: Once it has committed: its version, and whether an earlier commit with the same key made that.
         self.version: int | None = None
         self.replayed = False
@@ -54,7 +57,7 @@ class Transaction:
         self._left = threading.Event()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Transaction, (self._client, self._address, self.base, self._options, self._on_conflict)
+        return Transaction, (self._client, self._address, self.base, self._options, self._on_conflict, self.branch_id)
 
     def __repr__(self) -> str:
         return f"<Transaction {self._address}>"
@@ -127,6 +130,8 @@ class Transaction:
     def commit(self, *, on_conflict: OnConflict = "") -> Outcome:
         """Makes one version, and is safe to repeat. The first committer wins on each path.
 
+        Once a branch's name has been given again, a repeat needs the `branch_id` or the same key.
+
         The loser gets a Conflict with the `paths`, and stays open: write those again, or choose a side. "ours" makes them
         what the transaction sees there, unless it wrote one on a condition, and "theirs" leaves them as they are now.
         """
@@ -174,7 +179,8 @@ class Transaction:
         return int(self._client._session.query(self.namespace, "RenewTransaction", self._request())["ttl_ms"]) / 1000
 
     def _request(self) -> Message:
-        return {"namespace": self.namespace, "transaction": self.ref}
+        meant = {"branch_id": self.branch_id} if self.branch_id else {}
+        return {"namespace": self.namespace, "transaction": self.ref, **meant}
 
     def _keep_alive(self, left: threading.Event) -> None:
         pause = _SOONEST_RENEWAL
