@@ -1,3 +1,5 @@
+import pickle
+
 import fsspec
 import pytest
 
@@ -115,3 +117,16 @@ def test_a_copy_out_of_a_branch_does_not_mix_two_files(client, ns, monkeypatch):
     monkeypatch.undo()
     fsspec.filesystem("varve").cp_file(f"{ns}@fix/a", f"{ns}/copy")
     assert (client.read(f"{ns}/copy"), client.stat(f"{ns}/copy").metadata) == (b"new", {"holds": "new"})
+
+
+def test_a_repeat_leaves_a_later_branch_of_its_name_alone(client, ns):
+    mine = client.create_branch(ns, "fix")
+    mine.put("mine", b"1")
+    assert client.merge_branch(f"{ns}@fix", key="job").version == 1
+    theirs = client.create_branch(ns, "fix")
+    theirs.put("theirs", b"2")
+    assert client.merge_branch(f"{ns}@fix", key="job").version == 1
+    assert client.merge_branch(f"{ns}@fix", branch_id=mine.branch_id).version == 1
+    assert pickle.loads(pickle.dumps(mine)).commit().version == 1
+    client.delete_branch(f"{ns}@fix", branch_id=mine.branch_id)
+    assert [(b.branch_id, b.changes) for b in client.branches(ns)] == [(theirs.branch_id, 1)]

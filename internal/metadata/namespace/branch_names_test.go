@@ -1,0 +1,148 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// applyNew gives the entry the flags for branches and raises, which those of format 3.10 lack.
+func (b *rig) applyNew(command *pb.Command) *pb.Result {
+	entry := &pb.Entry{}
+	b.must(entry.UnmarshalVT(b.stamp(command)))
+	entry.TellsBranchesApart, entry.RaisesChosen = true, true
+	data, _ := entry.MarshalVT()
+	return b.applyEntry(data)
+}
+
+// branchWith begins the branch "work" with empty files, and returns its ID.
+func (b *rig) branchWith(paths ...string) uint64 {
+	begun := b.applyNew(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Branch: "work"}}})
+	b.wantCode(begun.Error, "")
+	for _, path := range paths {
+		b.wantVersion(b.writeToBranch(put(path)), 0)
+	}
+	return begun.Outcome.GetBranchId()
+}
+
+func (b *rig) merging(key string, id uint64) *pb.Command {
+	commit := &pb.CommitTransaction{Transaction: "work", BranchId: id, Options: &varvepb.CommitOptions{IdempotencyKey: key}}
+	return &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}}
+}
+
+func (b *rig) mergeAs(key string, id uint64) *pb.Result {
+	command := b.merging(key, id)
+	b.applyNew(command.CloneVT())
+	for b.machine.Progress().Urgent {
+		b.applyNew(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+	}
+	return b.applyNew(command)
+}
+
+func (b *rig) deleteBranch(id uint64) *pb.Result {
+	return b.applyNew(&pb.Command{Request: b.newID(), Op: &pb.Command_Abort{Abort: &pb.Abort{Transaction: "work", BranchId: id}}})
+}
+
+func (b *rig) wantReplay(result *pb.Result, version uint64) {
+	b.t.Helper()
+	if b.wantVersion(result, version); !result.Outcome.Replayed {
+		b.t.Fatalf("%v is not a replay", result)
+	}
+}
+
+// eachLaterBranch runs a test for each thing that can become of the next branch of the name. That must be left
+// alone, beside so many files that the test itself has merged.
+func eachLaterBranch(t *testing.T, files uint64, test func(b *rig, later func())) {
+	for fate, end := range map[string]func(*rig){
+		"open": func(*rig) {}, "merged": func(b *rig) { b.wantCode(b.mergeAs("", 0).Error, "") }, "deleted": func(b *rig) { b.deleteBranch(0) },
+	} {
+		t.Run(fate, func(t *testing.T) {
+			b := newRig(t)
+			test(b, func() { b.branchWith("theirs"); end(b); b.restart() })
+			want := files
+			if fate == "merged" {
+				want++
+			}
+			if got, open := b.describe().Files, b.locate("work", "theirs").Error == nil; got != want || open != (fate == "open") {
+				t.Fatalf("there are %d files, and the later branch is open: %t", got, open)
+			}
+		})
+	}
+}
+
+func TestAKeyedMergeIsRepeatedWhateverHasBecomeOfItsName(t *testing.T) {
+	for _, work := range []int{pieceWork, 1} { // The second makes it a large merge.
+		eachLaterBranch(t, 2, func(b *rig, later func()) {
+			b.branchWith("a", "b")
+			b.machine.pieceWork = work
+			b.wantVersion(b.mergeAs("job", 0), 1)
+			later()
+			b.wantReplay(b.mergeAs("job", 0), 1)
+		})
+	}
+}
+
+func TestAKeyKeepsToAVersionThatItsMergeOnlyFound(t *testing.T) {
+	eachLaterBranch(t, 1, func(b *rig, later func()) {
+		b.branchWith("a")
+		b.wantVersion(b.mergeAs("", 0), 1)
+		b.wantReplay(b.mergeAs("job", 0), 1)
+		later()
+		b.wantReplay(b.mergeAs("job", 0), 1)
+	})
+}
+
+func TestAMergeOrADeletionWithAnIDKeepsToItsBranch(t *testing.T) {
+	eachLaterBranch(t, 1, func(b *rig, later func()) {
+		merged := b.branchWith("a")
+		b.wantVersion(b.mergeAs("", merged), 1)
+		deleted := b.branchWith("b")
+		b.wantVersion(b.deleteBranch(deleted), 0)
+		later()
+		b.wantReplay(b.mergeAs("", merged), 1)
+		b.wantCode(b.deleteBranch(merged).Error, errs.Conflict)
+		b.wantCode(b.mergeAs("", deleted).Error, errs.NotFound)
+		b.wantVersion(b.deleteBranch(deleted), 0)
+		b.wantCode(b.mergeAs("", 1<<40).Error, errs.NotFound)
+		b.wantCode(b.deleteBranch(1<<40).Error, errs.NotFound)
+	})
+}
+
+func TestAJobThatRunsAgainEndsItsBranchOnlyIfThatHoldsTheSame(t *testing.T) {
+	b := newRig(t)
+	b.branchWith("a")
+	b.wantVersion(b.mergeAs("job", 0), 1)
+	b.branchWith("a")
+	b.wantReplay(b.mergeAs("job", 0), 1)
+	other := b.branchWith("other")
+	b.wantCode(b.mergeAs("job", other).Error, errs.Invalid)
+	b.wantVersion(b.mergeAs("another job", other), 2)
+	b.wantCode(b.mergeAs("job", other).Error, errs.Invalid)
+}
+
+func TestOldEntriesTellNoBranchesApart(t *testing.T) {
+	b, _ := branched(t, 1)
+	b.wantVersion(b.apply(b.merging("job", 0)), 1)
+	if begun := b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Branch: "work"}}}); begun.Outcome.BranchId != nil {
+		t.Fatalf("the recorded outcome has become %v", begun)
+	}
+	b.wantVersion(b.writeToBranch(put("theirs")), 0)
+	b.wantVersion(b.merge(), 2)
+	b.wantReplay(b.apply(b.merging("job", 0)), 2)
+	// Its key knows no name, but a new entry at least gives it no other's version.
+	b.wantCode(b.mergeAs("job", 0).Error, errs.Invalid)
+}
+
+func TestAMergeOrADeletionByNameAloneIsRepeatedOnALaterBranch(t *testing.T) {
+	b := newRig(t)
+	b.branchWith("a")
+	b.wantVersion(b.mergeAs("", 0), 1)
+	b.branchWith("theirs")
+	merged := b.mergeAs("", 0).Outcome.GetVersion() == 2
+	b.branchWith("a third's")
+	b.wantVersion(b.deleteBranch(0), 0)
+	knownbug.Expect(t, "branch-by-name-alone", merged && b.locate("work", "a third's").Error != nil, "the repeats merged and deleted later branches")
+}

@@ -1,0 +1,60 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+func TestARaiseReachesTheFilesThatChoseThatScheme(t *testing.T) {
+	scheme := func(data, parity uint32) *block.Scheme { return &block.Scheme{Data: data, Parity: parity} }
+	for name, c := range map[string]struct {
+		protection, chosen   string
+		copies, stripe, want *block.Scheme
+		raise                *varvepb.Settings
+	}{
+		"a stripe up to the copies":   {block.Replicated, block.Erasure, scheme(1, 3), scheme(2, 1), scheme(3, 3), &varvepb.Settings{Stripe: scheme(3, 3)}},
+		"a stripe beyond the copies":  {block.Replicated, block.Erasure, scheme(1, 1), scheme(2, 1), scheme(3, 3), &varvepb.Settings{Stripe: scheme(3, 3)}},
+		"copies up to the stripe":     {block.Erasure, block.Replicated, scheme(1, 1), scheme(2, 3), scheme(2, 3), &varvepb.Settings{Copies: scheme(1, 3)}},
+		"copies beyond the stripe":    {block.Erasure, block.Replicated, scheme(1, 1), scheme(2, 1), scheme(1, 3), &varvepb.Settings{Copies: scheme(1, 3)}},
+		"a small file's stripe, auto": {block.Auto, block.Erasure, scheme(1, 2), scheme(2, 1), scheme(3, 3), &varvepb.Settings{Stripe: scheme(3, 3)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			start := func() (*rig, *pb.Change, *pb.Command) {
+				settings, change := &varvepb.Settings{Protection: &c.protection, Copies: c.copies, Stripe: c.stripe}, put("a", "x")
+				b := rigWith(t, openTables(t), 7, settings)
+				had := block.SchemeFor(settings, c.chosen, 1)
+				command := b.request(nine()[:block.Width(had)], change)
+				command.GetCommit().Protection, command.GetCommit().Packs[0].Scheme = c.chosen, had
+				b.wantVersion(b.apply(command), 1)
+				return b, change, &pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: c.raise}}
+			}
+			b, _, raise := start()
+			if b.wantVersion(b.apply(raise), 1); b.machine.Progress().Raising != (c.protection == block.Auto) {
+				t.Fatal("an old entry does not do what it did")
+			}
+
+			b, change, raise := start()
+			b.wantVersion(b.applyNew(raise), 1)
+			b.restart()
+			weak := func() []*block.Scheme {
+				return b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{}}}}).Weak.GetSchemes()
+			}
+			if found := weak(); !b.machine.Progress().Raising || len(found) != 1 || block.FormatScheme(found[0]) != block.FormatScheme(c.want) {
+				t.Fatalf("raising: %t, and the block is to become %v", b.machine.Progress().Raising, found)
+			}
+			began, pack := b.machine.header.RaisedIndex, b.pack(change.Blocks, nine()[:block.Width(c.want)]...)
+			pack.Scheme = c.want
+			swap := &pb.Swap{Packs: []*blockpb.Pack{pack}, From: []*blockpb.PackId{b.packOf("a").Id}}
+			b.wantCode(b.applyNew(&pb.Command{Op: &pb.Command_Swap{Swap: swap}}).Error, "")
+			left := weak()
+			b.applyNew(&pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: began}}})
+			if len(left) > 0 || b.machine.Progress().Raising {
+				t.Fatalf("the raise goes on, for %v", left)
+			}
+		})
+	}
+}

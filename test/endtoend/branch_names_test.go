@@ -1,0 +1,43 @@
+package endtoend
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
+)
+
+func TestARepeatedMergeOrDeletionLeavesALaterBranchOfItsNameAlone(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4})
+	api := c.Client()
+	scene.Create(t, api, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
+	branch := func(path string) *client.Transaction {
+		b, err := api.Begin(t.Context(), "tiles", client.BeginOptions{Branch: "fix"})
+		if err == nil {
+			_, err = b.Publish(t.Context(), []client.Change{client.Put(path, client.Bytes([]byte(path)))}, client.PublishOptions{})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return b
+	}
+	mine := branch("mine")
+	c.Varve("branch", "merge", "varve://tiles@fix", "--key", "job").OK(t)
+	theirs, id := branch("theirs"), fmt.Sprint("--branch-id=", mine.BranchID)
+
+	var byKey, byID client.Outcome
+	c.Varve("branch", "merge", "varve://tiles@fix", "--key", "job").JSON(t, &byKey)
+	c.Varve("branch", "merge", "varve://tiles@fix", id).JSON(t, &byID)
+	byHandle, err := mine.Commit(t.Context(), client.PublishOptions{})
+	if want := (client.Outcome{Version: 1, Replayed: true}); err != nil || byKey != want || byID != want || byHandle != want {
+		t.Errorf("the repeats got %+v, %+v, and %+v with %v", byKey, byID, byHandle, err)
+	}
+	c.Varve("branch", "rm", "varve://tiles@fix", id).OK(t)
+	var open []client.TransactionInfo
+	if c.Varve("branch", "ls", "tiles").JSON(t, &open); len(open) != 1 || open[0].BranchID != theirs.BranchID || open[0].Changes != 1 {
+		t.Errorf("the branches are %+v, and the later one was %+v", open, theirs)
+	}
+}

@@ -1,0 +1,72 @@
+package s3
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
+)
+
+func TestALostFileThatCameInPartsHealsThroughPutAndSync(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4, ServeArgs: []string{"--txn-ttl", "5m"}})
+	api, u, files := c.Client(), admin(t, c), map[string][]byte{}
+	scene.Create(t, api, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 1}})
+	paths := []string{"by-put", "by-sync", "by-sync-old"}
+	var parts [][]byte
+	for i, path := range paths {
+		first, last := randomBytes(byte(2*i), 5*mib), randomBytes(byte(2*i+1), 2*mib)
+		target, complete := u.beginUpload("/tiles/"+path, first, last)
+		u.ok("POST "+target, complete)
+		files[path], parts = slices.Concat(first, last), append(parts, first, last)
+	}
+	u.ok("DELETE /tiles/by-put", nil)
+	for _, part := range parts {
+		removeCopies(t, c, part)
+	}
+	// Its head is then sound and equal to the local copy, and only the old version is lost.
+	u.ok("PUT /tiles/by-sync-old", files["by-sync-old"])
+	read := func(path string) error {
+		got, _, err := api.Read(t.Context(), client.Address{Namespace: "tiles", Ref: "v3", Path: path}, client.ReadOptions{})
+		if err == nil && !bytes.Equal(got, files[path]) {
+			t.Fatalf("%s has the wrong bytes", path)
+		}
+		return err
+	}
+	harness.Eventually(t, "the losses to be listed", func() error {
+		for _, path := range paths {
+			_ = read(path) // That reports them.
+		}
+		var lost []client.LostFile
+		if c.Varve("lost", "tiles").JSON(t, &lost); len(lost) != len(paths) {
+			return fmt.Errorf("they are %v", lost)
+		}
+		return nil
+	})
+
+	single, folder := filepath.Join(t.TempDir(), "f"), t.TempDir()
+	must(t, os.WriteFile(single, files["by-put"], 0o600))
+	for _, path := range paths[1:] {
+		must(t, os.WriteFile(filepath.Join(folder, path), files[path], 0o600))
+	}
+	c.Varve("sync", "--dry-run", folder, "varve://tiles/").OK(t)
+	if read("by-sync") == nil {
+		t.Fatal("a dry run has uploaded")
+	}
+	c.Varve("sync", folder, "varve://tiles/").OK(t)
+	c.Varve("put", single, "varve://tiles/elsewhere").OK(t)
+	for _, path := range paths {
+		if err := read(path); err != nil {
+			t.Errorf("%s has not healed: %v", path, err)
+		}
+	}
+	if got := head(t, c, "tiles"); got != 6 {
+		t.Errorf("the head is %d, though only the put had anything to change", got)
+	}
+}
