@@ -11,7 +11,7 @@ Found by: an independent tester of operations.
 
 **Still open, and not tried.** Each of the other refusals is right while the majority may return, and nothing tells the cluster that it will not. A store's drain that left the namespace out could destroy the shards that are being rescued.
 A listing from one replica could lack a snapshot, or show a removed one. What is missing is a command by which an operator gives a namespace up: the root would write its tombstone without a seal, and retire its name.
-Stores erase on a tombstone only with the word of the namespace's replicas, so that needs a new rule for collection, and its model. A listing that says that it may be stale is possible too.
+Rule 5 has every tombstone cite a seal, so that needs a new rule for erasing, and its model. A listing that says that it may be stale is possible too.
 
 **Test.** `TestANamespaceThatHasLostItsMajorityForGoodStaysInTheWay` in `test/healing` drains a gateway, and expects `majority-gone-for-good` of the rest.
 

@@ -13,4 +13,4 @@ If the default changes too, old blocks go to the new default as before: a namesp
 **Test.** `TestARaiseReachesTheFilesThatChoseThatScheme` in `internal/metadata/namespace`.
 
 **Cost.** One more pass over the packs for such a raise. A pack does not say whether its commit chose it, so where the copies are raised beyond the stripe, every large block that is kept as copies stays copies.
-A raise that an older format ignored is not made up for, and nor is a chosen scheme taken beyond the default if `--protection` changes in the same command.
+A raise that an older format ignored is not made up for, and nor is a chosen scheme taken beyond the default if `--protection` changes in the same command, or if it would give up surviving a zone.
