@@ -3540,7 +3540,9 @@ type Put struct {
 	// The file's bytes, in a CommitRequest. In a publish they follow as parts instead.
 	Content []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
 	// The file's size, if it is known. The bytes must then match it, and the gateway needs less memory.
-	Size          *uint64 `protobuf:"varint,4,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	Size *uint64 `protobuf:"varint,4,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	// For a copy: those of the File that it was read from.
+	S3Headers     map[string]string `protobuf:"bytes,601,rep,name=s3_headers,json=s3Headers,proto3" json:"s3_headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3601,6 +3603,13 @@ func (x *Put) GetSize() uint64 {
 		return *x.Size
 	}
 	return 0
+}
+
+func (x *Put) GetS3Headers() map[string]string {
+	if x != nil {
+		return x.S3Headers
+	}
+	return nil
 }
 
 type Delete struct {
@@ -4270,7 +4279,9 @@ type File struct {
 	Etag string `protobuf:"bytes,8,opt,name=etag,proto3" json:"etag,omitempty"`
 	// For what a transaction has written itself: a number that is greater after each write. With `version` it tells
 	// a reader of several files whether each is still the one that was listed.
-	Written       uint64 `protobuf:"varint,600,opt,name=written,proto3" json:"written,omitempty"`
+	Written uint64 `protobuf:"varint,600,opt,name=written,proto3" json:"written,omitempty"`
+	// Those that the S3 door keeps with an object, such as Content-Encoding, so that a copy can keep them. Not in listings.
+	S3Headers     map[string]string `protobuf:"bytes,601,rep,name=s3_headers,json=s3Headers,proto3" json:"s3_headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4366,6 +4377,13 @@ func (x *File) GetWritten() uint64 {
 		return x.Written
 	}
 	return 0
+}
+
+func (x *File) GetS3Headers() map[string]string {
+	if x != nil {
+		return x.S3Headers
+	}
+	return nil
 }
 
 type Block struct {
@@ -6484,13 +6502,18 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"if_version\x18\x06 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12\x18\n" +
 	"\aif_etag\x18\xcd\x01 \x01(\tR\x06ifEtagB\x04\n" +
 	"\x02opB\r\n" +
-	"\v_if_version\"\xda\x01\n" +
+	"\v_if_version\"\xd6\x02\n" +
 	"\x03Put\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x127\n" +
 	"\bmetadata\x18\x02 \x03(\v2\x1b.varve.v1.Put.MetadataEntryR\bmetadata\x12\x18\n" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12\x17\n" +
-	"\x04size\x18\x04 \x01(\x04H\x00R\x04size\x88\x01\x01\x1a;\n" +
+	"\x04size\x18\x04 \x01(\x04H\x00R\x04size\x88\x01\x01\x12<\n" +
+	"\n" +
+	"s3_headers\x18\xd9\x04 \x03(\v2\x1c.varve.v1.Put.S3HeadersEntryR\ts3Headers\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eS3HeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
 	"\x05_size\"'\n" +
@@ -6545,7 +6568,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\fStatResponse\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12'\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x04R\x02at\"\xe4\x02\n" +
+	"\x02at\x18\x03 \x01(\x04R\x02at\"\xe1\x03\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x18\n" +
@@ -6555,8 +6578,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x10modified_unix_ms\x18\x06 \x01(\x03R\x0emodifiedUnixMs\x12'\n" +
 	"\x06blocks\x18\a \x03(\v2\x0f.varve.v1.BlockR\x06blocks\x12\x12\n" +
 	"\x04etag\x18\b \x01(\tR\x04etag\x12\x19\n" +
-	"\awritten\x18\xd8\x04 \x01(\x04R\awritten\x1a;\n" +
+	"\awritten\x18\xd8\x04 \x01(\x04R\awritten\x12=\n" +
+	"\n" +
+	"s3_headers\x18\xd9\x04 \x03(\v2\x1d.varve.v1.File.S3HeadersEntryR\ts3Headers\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a<\n" +
+	"\x0eS3HeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
 	"\x05Block\x12\x16\n" +
@@ -6767,7 +6795,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -6858,7 +6886,9 @@ var file_varvepb_varve_proto_goTypes = []any{
 	nil,                              // 86: varve.v1.StatusResponse.BuildsEntry
 	nil,                              // 87: varve.v1.StatusResponse.RefusalsPerSecondEntry
 	nil,                              // 88: varve.v1.Put.MetadataEntry
-	nil,                              // 89: varve.v1.File.MetadataEntry
+	nil,                              // 89: varve.v1.Put.S3HeadersEntry
+	nil,                              // 90: varve.v1.File.MetadataEntry
+	nil,                              // 91: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	2,  // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -6895,101 +6925,103 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	52, // 31: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	53, // 32: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	88, // 33: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	4,  // 34: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	49, // 35: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	54, // 36: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	49, // 37: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	54, // 38: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	61, // 39: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,  // 40: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	60, // 41: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	61, // 42: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	89, // 43: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	61, // 44: varve.v1.File.blocks:type_name -> varve.v1.Block
-	60, // 45: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	4,  // 46: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,  // 47: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	68, // 48: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	71, // 49: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	74, // 50: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	61, // 51: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,  // 52: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	54, // 53: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,  // 54: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	83, // 55: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,  // 56: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20, // 57: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30, // 58: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32, // 59: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33, // 60: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35, // 61: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	37, // 62: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	13, // 63: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14, // 64: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15, // 65: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16, // 66: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18, // 67: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	42, // 68: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	43, // 69: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	44, // 70: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	46, // 71: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	47, // 72: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	55, // 73: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	57, // 74: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	58, // 75: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	62, // 76: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	69, // 77: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	72, // 78: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	75, // 79: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	84, // 80: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,  // 81: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	77, // 82: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	78, // 83: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	79, // 84: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	79, // 85: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	81, // 86: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	64, // 87: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	65, // 88: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	66, // 89: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,  // 90: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21, // 91: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31, // 92: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29, // 93: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34, // 94: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	36, // 95: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	38, // 96: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	12, // 97: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12, // 98: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12, // 99: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17, // 100: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19, // 101: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	41, // 102: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	41, // 103: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	45, // 104: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	41, // 105: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	48, // 106: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,  // 107: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,  // 108: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	59, // 109: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	63, // 110: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	70, // 111: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	73, // 112: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	76, // 113: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	85, // 114: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,  // 115: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,  // 116: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,  // 117: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	80, // 118: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	83, // 119: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	82, // 120: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,  // 121: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,  // 122: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	67, // 123: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	90, // [90:124] is the sub-list for method output_type
-	56, // [56:90] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	89, // 34: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	4,  // 35: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	49, // 36: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	54, // 37: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	49, // 38: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	54, // 39: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	61, // 40: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	4,  // 41: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	60, // 42: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	61, // 43: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	90, // 44: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	61, // 45: varve.v1.File.blocks:type_name -> varve.v1.Block
+	91, // 46: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	60, // 47: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	4,  // 48: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,  // 49: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	68, // 50: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	71, // 51: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	74, // 52: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	61, // 53: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,  // 54: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	54, // 55: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,  // 56: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	83, // 57: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	6,  // 58: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20, // 59: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30, // 60: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32, // 61: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33, // 62: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35, // 63: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	37, // 64: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	13, // 65: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14, // 66: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15, // 67: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16, // 68: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18, // 69: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	42, // 70: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	43, // 71: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	44, // 72: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	46, // 73: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	47, // 74: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	55, // 75: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	57, // 76: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	58, // 77: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	62, // 78: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	69, // 79: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	72, // 80: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	75, // 81: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	84, // 82: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,  // 83: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	77, // 84: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	78, // 85: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	79, // 86: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	79, // 87: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	81, // 88: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	64, // 89: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	65, // 90: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	66, // 91: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	7,  // 92: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21, // 93: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31, // 94: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29, // 95: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34, // 96: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	36, // 97: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	38, // 98: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	12, // 99: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12, // 100: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12, // 101: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17, // 102: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19, // 103: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	41, // 104: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	41, // 105: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	45, // 106: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	41, // 107: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	48, // 108: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,  // 109: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,  // 110: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	59, // 111: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	63, // 112: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	70, // 113: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	73, // 114: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	76, // 115: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	85, // 116: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,  // 117: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,  // 118: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,  // 119: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	80, // 120: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	83, // 121: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	82, // 122: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,  // 123: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,  // 124: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	67, // 125: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	92, // [92:126] is the sub-list for method output_type
+	58, // [58:92] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -7024,7 +7056,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   89,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
