@@ -50,9 +50,13 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 		}
 		delta.ArchivedEpoch = m.archive(batch)
 	}
+	retried := takeRetried(batch, create.Name)
+	if len(retried) > 0 {
+		delta.Namespaces = append(delta.Namespaces, m.state.dropOldRetried(len(retried))...)
+	}
 	delta.Namespaces = append(delta.Namespaces, &clusterpb.Namespace{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
-		Successor: successor,
+		Successor: successor, Retried: retried,
 	})
 	m.change(batch, delta)
 	return nil
@@ -115,7 +119,8 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 		return nil
 	}
 	deleted := known.CloneVT()
-	deleted.Tombstone, deleted.ReplicaSet = deletion.Tombstone, nil
+	deleted.Tombstone, deleted.ReplicaSet, deleted.Retried = deletion.Tombstone, nil, nil
+	leaveRetried(batch, known.Name, slices.Concat(deletion.Retried, known.Retried))
 	m.change(batch, &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{deleted}, Keys: m.state.withoutGrants(known.Name)})
 	return nil
 }
