@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 // What one write to a transaction may hold. A single change may have more blocks.
@@ -57,7 +58,23 @@ func (t *Transaction) publish(ctx context.Context, changes []Change, options Pub
 	if err := checkApart(parts); err != nil {
 		return Outcome{}, err
 	}
-	return t.publishParts(ctx, parts, options)
+	if len(parts) == 1 || !names.IsName(t.Ref) {
+		return t.publishParts(ctx, parts, options)
+	}
+	// Each part goes to the branch that has the name then.
+	before, err := t.Renew(ctx)
+	if err != nil {
+		return Outcome{}, err
+	}
+	outcome, err := t.publishParts(ctx, parts, options)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if after, err := t.Renew(ctx); err != nil || after.BranchID != before.BranchID {
+		return Outcome{}, errs.New(Unknown, "%s may hold only part of the write: that went in parts, and the branch "+
+			"has been merged or deleted meanwhile, or cannot be asked; write it all again", t.Ref)
+	}
+	return outcome, nil
 }
 
 func (t *Transaction) publishParts(ctx context.Context, parts [][]Change, options PublishOptions) (Outcome, error) {

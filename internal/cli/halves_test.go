@@ -133,3 +133,27 @@ func TestAnExportNeedsNoListOfSnapshotsAndAFailedOneSparesTheManifest(t *testing
 		wantOffline(t, 2, "--manifest", manifest, "--digest", "sha256:", backup)
 	})
 }
+
+func TestAWriteInPartsNoticesThatItsBranchWasMadeAnew(t *testing.T) {
+	s, files := newShell(t), map[string]string{}
+	for i := range 1001 {
+		files[fmt.Sprint(i)] = ""
+	}
+	dir := folderOf(t, files)
+	s.want(0, "branch", "create", "varve://tiles", "work")
+	reset := sync.OnceFunc(func() {
+		err := s.client.Transaction("tiles", "work").Abort(t.Context())
+		if err == nil {
+			_, err = s.client.Begin(t.Context(), "tiles", client.BeginOptions{Branch: "work"})
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	s.meddled(func(route string) {
+		if branches, _ := s.client.ListBranches(t.Context(), "tiles"); route == "publish" && len(branches) == 1 && branches[0].Changes > 0 {
+			reset()
+		}
+	}).want(6, "put", "-r", dir, "varve://tiles@work/")
+	s.want(0, "put", "-r", dir, "varve://tiles@work/")
+}

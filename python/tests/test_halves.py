@@ -282,3 +282,19 @@ def test_a_file_is_read_from_where_it_stood_for_each_put(client, ns):
     with pytest.raises(varve.Invalid, match="changed"):
         client.publish(ns, reusing(io.BytesIO()))
     assert contents(client, ns) == {"whole": b"headbody", "body": b"body"}
+
+
+def test_a_write_in_parts_notices_that_its_branch_was_made_anew(client, ns):
+    client.create_branch(ns, "work")
+    puts, plain = [Put(str(i), b"") for i in range(1001)], varve.transfers.Publish
+
+    def after_a_reset(session, to, part, *rest):
+        if len(part) == 1:
+            client.delete_branch(f"{ns}@work")
+            client.create_branch(ns, "work")
+        return plain(session, to, part, *rest)
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(varve.Unknown, match="another branch"):
+        patch.setattr(varve.transfers, "Publish", after_a_reset)
+        client.publish(f"{ns}@work", puts)
+    client.publish(f"{ns}@work", puts)

@@ -10,7 +10,7 @@ from ._session import Session
 from ._sources import Item
 from .address import Address
 from .changes import Copy, Restore
-from .errors import Invalid, Unknown, VarveError
+from .errors import Conflict, Invalid, Unknown, VarveError
 
 #: Is told the bytes done and the bytes in all, by one thread at a time. The first number falls if a request starts over.
 Progress = Callable[[int, int], object]
@@ -47,6 +47,8 @@ class Transfer:
         if len(parts) > 1:
             _check_apart(items)
         written, doubts = [], []
+        # Each part goes to the branch that has the name then.
+        branch = self._branch_id(to) if len(parts) > 1 and to.named else None
 
         def write_part(part: Sequence[Item]) -> None:
             try:
@@ -57,11 +59,17 @@ class Transfer:
 
         try:
             self.run([partial(write_part, part) for part in parts])
+            if branch is not None and self._branch_id(to) != branch:
+                raise Conflict("its name has been given to another branch meanwhile")
         except VarveError as error:
             if len(parts) == 1 or not (written or doubts):
                 raise
             # Every other error promises that nothing was applied.
             raise Unknown(f"part of the write may be in {to.ref} ({error}); write it all again, or abort") from error
+
+    def _branch_id(self, at: Address) -> str:
+        renewed = self._session.query(at.namespace, "RenewTransaction", {"namespace": at.namespace, "transaction": at.ref})
+        return str(renewed.get("branch_id"))
 
     def run(self, tasks: Sequence[Callable[[], object]], most_at_once: int | None = None) -> None:
         if len(tasks) == 1:
