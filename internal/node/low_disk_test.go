@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -73,4 +74,24 @@ func TestALeaderThatIsLowOnRoomIsGoneRound(t *testing.T) {
 				g.change(g.c, client.Put("new", client.Bytes(nil))) == nil && !g.hasProblem(g.c, "WRITES_REFUSED", "tiles")
 		})
 	}
+}
+
+// Only m4 is in a zone that the namespace would lack, and only m5 has room.
+func TestADrainMovesNoReplicaToADiskThatIsLowOnRoom(t *testing.T) {
+	g, low := newGauged(t), new(atomic.Uint64)
+	low.Store(lowBytes)
+	g.add("m4", "m3", "meta", func(c *node.Config) { c.FS = gaugedFS{c.FS, low} })
+	g.add("m5", "m1", "meta", nil)
+	g.until("the root has five voters", func(s client.Status) bool { return len(s.RootReplicas) == 5 })
+	g.gauges["m2"].Store(lowBytes)
+	g.sees("META_DISK_LOW m2, m4")
+	g.await("m3 drains", func() bool { return g.c.DrainNode(t.Context(), "m3") == nil })
+	var ns client.Namespace
+	g.await("the replica has left m3", func() bool {
+		ns, _ = g.c.GetNamespace(t.Context(), "tiles")
+		return len(ns.Replicas) == 3 && !slices.Contains(ns.Replicas, "m3")
+	})
+	knownbug.Expect(t, "low-replica-stays", slices.Contains(ns.Replicas, "m2") && slices.Contains(ns.Replicas, "m4"),
+		"a low replica is kept and another is placed on a low disk, though m5 has room")
+	g.sees("WRITES_REFUSED tiles")
 }

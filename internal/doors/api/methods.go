@@ -24,7 +24,7 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		return key, err
 	}
 	listLost := func(ctx context.Context, r *varvepb.ListLostRequest) (*varvepb.ListLostResponse, error) {
-		return g.ListLost(ctx, r, f.Unmarked(ctx, len(r.From) == 0))
+		return g.ListLost(ctx, r, f.Unmarked(ctx))
 	}
 	return map[string]endpoint{
 		"Status":     method(f.Status, operator),

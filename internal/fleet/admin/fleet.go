@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -35,7 +34,6 @@ type Fleet struct {
 	maps      *cluster.Cache
 	meta      *meta.Client
 	silences  *silences
-	unmarked  atomic.Pointer[unmarked]
 	soundings soundings
 	turns     sync.Map // readers → *semaphore.Weighted
 }

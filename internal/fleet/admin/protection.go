@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -25,7 +27,7 @@ func (r report) addProtection(counts []finding[*pb.Counted], lackingRoom map[uin
 		all := slices.Concat(schemes, c.answer.Schemes)
 		exposed := func(s *block.Scheme) bool { return block.ZoneLimit(s, zones) > max(1, int(s.GetParity())) }
 		// Its packs count as crowded only once its log has heard of a new zone, so until then this warning stays.
-		crowded = appendIf(slices.ContainsFunc(all, exposed) || c.answer.TooFewZones || r.inOneZone(c.ns.Replicas), crowded, name)
+		crowded = appendIf(slices.ContainsFunc(all, exposed) || c.answer.TooFewZones || r.needsOneZone(c.ns.Replicas, c.ns.ReplicaSet), crowded, name)
 		unplaceable = appendIf(some(func(s *block.Scheme) bool { return block.Width(s) > total(zones) }), unplaceable, name)
 		if why := r.refusal(schemes, refusals); why != "" {
 			refusing, firstRefusal = append(refusing, name), cmp.Or(firstRefusal, "their shards have no place ("+why+")")
@@ -43,7 +45,7 @@ func (r report) addProtection(counts []finding[*pb.Counted], lackingRoom map[uin
 		rising = appendIf(c.answer.Raising, rising, name)
 	}
 	// As for packs, nothing is at risk while there is no namespace.
-	crowded = appendIf(len(counts) > 0 && r.inOneZone(r.m.Root()), crowded, rootName)
+	crowded = appendIf(len(counts) > 0 && r.needsOneZone(r.m.Root(), r.m.ReplicaSet(cluster.RootGroup)), crowded, rootName)
 	r.addIfAny(healthWarn, "TOO_FEW_ZONES", "the shards or replicas of these lie in too few zones to survive the loss of one", crowded)
 	r.addIfAny(healthWarn, "TOO_FEW_STORES", "too few stores are in service to write or repair these namespaces", unplaceable)
 	r.addIfAny(healthWarn, "WRITES_REFUSED", "writes are being refused, since "+firstRefusal, refusing)
@@ -51,9 +53,12 @@ func (r report) addProtection(counts []finding[*pb.Counted], lackingRoom map[uin
 	r.addIfAny(healthWarn, "PROTECTION_RISING", "protection was raised, and older blocks are weaker until they have been re-coded", rising)
 }
 
-// inOneZone reports whether a zone has most of a group's voters. Half is not most: three voters are four for a moment whenever one moves.
-// Of fewer than three, DATA_UNPROTECTED tells.
-func (r report) inOneZone(voters []uint64) bool {
+// needsOneZone reports whether the loss of a zone would leave a group no majority. Half of its voters are enough for that, but
+// are let pass while one is on its way out: three are four for a moment whenever one moves. Of fewer than three, DATA_UNPROTECTED tells.
+func (r report) needsOneZone(voters []uint64, replicaSet *clusterpb.ReplicaSet) bool {
+	moving := slices.ContainsFunc(replicaSet.GetReplicas(), func(replica *clusterpb.Replica) bool {
+		return replica.Stage == cluster.Leaving || replica.Stage == cluster.Voter && replica.Replaces != 0
+	})
 	zones, most := map[string]int{}, 0
 	for _, voter := range voters {
 		if node := r.m.Node(peerOf(voter).Node); node != nil {
@@ -61,7 +66,7 @@ func (r report) inOneZone(voters []uint64) bool {
 			most = max(most, zones[node.Zone])
 		}
 	}
-	return len(voters) >= 3 && 2*most > len(voters)
+	return len(voters) >= 3 && (2*most > len(voters) || 2*most == len(voters) && !moving)
 }
 
 // leastMargin is never too high. Whole packs are not looked at: they have one of the schemes.

@@ -110,15 +110,19 @@ func (f *Fleet) callOut(m *cluster.Map) turnout {
 	return t
 }
 
-// keepsMajority reports whether a group has a leader now, and enough voters that keep pace and may vote
-// on the nodes that stay.
-func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool {
-	var leader *fleetpb.Replica
+func (t turnout) leader(group uint64) (leader *fleetpb.Replica) {
 	for _, replica := range t.replicas[group] {
 		if len(replica.Voters) > 0 && replica.Term >= leader.GetTerm() {
 			leader = replica
 		}
 	}
+	return leader
+}
+
+// keepsMajority reports whether a group has a leader now, and enough voters that keep pace and may vote
+// on the nodes that stay.
+func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool {
+	leader := t.leader(group)
 	working := countFunc(t.replicas[group], func(replica *fleetpb.Replica) bool {
 		return !leaves(peerOf(replica.Id).Node) &&
 			slices.Contains(leader.GetVoters(), replica.Id) && slices.Contains(leader.GetCaughtUp(), replica.Id)
@@ -128,8 +132,11 @@ func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool
 
 // keepsRoom reports whether a group would still take what it takes now. It does not hold it against a stop that the group is full already.
 func (t turnout) keepsRoom(group uint64, leaves func(node uint32) bool) bool {
+	voters := t.leader(group).GetVoters()
 	keeps := func(unfit func(node uint32) bool) bool {
-		return !t.keepsMajority(group, unfit) || t.keepsMajority(group, func(node uint32) bool { return unfit(node) || leaves(node) })
+		// A voter that lags, or is slow to answer, still has its room.
+		fullAlready := 2*countFunc(voters, func(voter uint64) bool { return unfit(peerOf(voter).Node) }) >= len(voters)
+		return fullAlready || t.keepsMajority(group, func(node uint32) bool { return unfit(node) || leaves(node) })
 	}
 	return keeps(func(node uint32) bool { return t.full[node] }) &&
 		(group == cluster.RootGroup || keeps(func(node uint32) bool { return t.full[node] || t.low[node] }))

@@ -102,11 +102,8 @@ func (reports nodeReports) lackingRoom(m *cluster.Map) map[uint64]bool {
 }
 
 // Unmarked returns the nodes that the status takes as down, since they are silent and there is no root to mark them.
-// To find that out takes seconds, so unless it is asked `afresh` it repeats what it found last, as for a listing's later pages.
-func (f *Fleet) Unmarked(ctx context.Context, afresh bool) (nodes []uint32) {
-	if last := f.unmarked.Load(); !afresh && last != nil && time.Since(last.at) < orderPatience {
-		return last.nodes
-	}
+// That takes seconds, but no finding can be kept for a listing's later pages: its first may have gone to another gateway.
+func (f *Fleet) Unmarked(ctx context.Context) (nodes []uint32) {
 	if m, _, rootErr := f.refresh(ctx); rootErr != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -115,13 +112,7 @@ func (f *Fleet) Unmarked(ctx context.Context, afresh bool) (nodes []uint32) {
 			nodes = append(nodes, said.node.Id)
 		}
 	}
-	f.unmarked.Store(&unmarked{nodes, time.Now()})
 	return nodes
-}
-
-type unmarked struct {
-	nodes []uint32
-	at    time.Time
 }
 
 // silences are what one status leaves for the next. A node that only its watchers reach is never marked down.

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -40,5 +42,53 @@ func TestNamespacesThatCannotAnswerAreAskedLast(t *testing.T) {
 	suspects := []*pb.Store{{Node: 1, Down: true}, {Node: 2, Down: true}, {Node: 3, Down: true}, {Node: 6, Incarnation: 2}}
 	if got := likeliestFirst([]*clusterpb.Namespace{dead, short, whole}, suspects); !slices.Equal(got, []*clusterpb.Namespace{whole, short, dead}) {
 		t.Errorf("the order is %v", got)
+	}
+}
+
+func TestHalfOfTheRootInOneZoneIsToldUnlessAVoterIsOnItsWayOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		zones string
+		last  *clusterpb.Replica
+		told  bool
+	}{
+		"at rest":          {"abca", &clusterpb.Replica{Stage: cluster.Voter}, true},
+		"in four zones":    {"abcd", &clusterpb.Replica{Stage: cluster.Voter}, false},
+		"with a successor": {"abca", &clusterpb.Replica{Stage: cluster.Voter, Replaces: 1}, false},
+		"one dismissed":    {"abca", &clusterpb.Replica{Stage: cluster.Leaving}, false},
+		"most, in a move":  {"abaa", &clusterpb.Replica{Stage: cluster.Leaving}, true},
+	} {
+		voter := func() *clusterpb.Replica { return &clusterpb.Replica{Stage: cluster.Voter} }
+		delta := &clusterpb.Delta{RootReplicaSet: &clusterpb.ReplicaSet{Size: 5, Replicas: []*clusterpb.Replica{voter(), voter(), voter(), c.last}}}
+		for i, replica := range delta.RootReplicaSet.Replicas {
+			node := &clusterpb.Node{Id: uint32(i + 1), Incarnation: 1, Meta: true, Store: true, Zone: c.zones[i : i+1]}
+			replica.Id = uint64(cluster.Replica(node, 1))
+			delta.Nodes, delta.Root = append(delta.Nodes, node), append(delta.Root, replica.Id)
+		}
+		r := report{StatusResponse: &varvepb.StatusResponse{}, m: cluster.NewMap(delta)}
+		r.addProtection([]finding[*pb.Counted]{{ns: &clusterpb.Namespace{Name: "tiles"}, answer: &pb.Counted{}}}, nil)
+		told := slices.ContainsFunc(r.Problems, func(p *varvepb.Problem) bool {
+			return p.Code == "TOO_FEW_ZONES" && strings.Contains(p.Message, rootName)
+		})
+		if told != c.told {
+			t.Errorf("%s: status says %v", name, r.Problems)
+		}
+	}
+}
+
+func TestAGroupIsNotFullAlreadyBecauseAVoterWithRoomLags(t *testing.T) {
+	const group = 9
+	var voters []uint64
+	said := turnout{replicas: map[uint64][]*fleetpb.Replica{}, low: map[uint32]bool{2: true}}
+	for node := range uint32(3) {
+		voters = append(voters, uint64(cluster.Replica(&clusterpb.Node{Id: node + 1, Incarnation: 1}, 1)))
+		said.replicas[group] = append(said.replicas[group], &fleetpb.Replica{Group: group, Id: voters[node]})
+	}
+	leader, lagging := said.replicas[group][0], func(node uint32) bool { return node == 3 }
+	leader.Voters, leader.CaughtUp = voters, voters[:2]
+	if said.keepsRoom(group, lagging) {
+		t.Error("the only follower with room may stop")
+	}
+	if said.low[1] = true; !said.keepsRoom(group, lagging) {
+		t.Error("a group that is full already is held against a stop")
 	}
 }

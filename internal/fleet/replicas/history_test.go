@@ -146,11 +146,26 @@ func (s *story) check() {
 	}
 }
 
+// sizeOf does not ask the planner. Every node is a meta node, and none drains in the end.
+func (s *story) sizeOf(group uint64) int {
+	hosts, zones, spread := s.m().Nodes(), map[string]int{}, 0
+	for _, node := range hosts {
+		zones[node.Zone]++
+	}
+	for _, inZone := range zones {
+		spread += min(2, inZone)
+	}
+	if group == cluster.RootGroup && len(s.nodes(group)) <= 3 && len(zones) >= 3 && len(hosts) >= 5 && spread < 5 {
+		return 3
+	}
+	return int(s.m().ReplicaSet(group).Size)
+}
+
 // checkEnd holds once all nodes are back, and all is quiet.
 func (s *story) checkEnd(group uint64) error {
 	h := newDraft(s.m(), s.facts)
 	g, nodes := h.group(group, s.m().ReplicaSet(group)), s.nodes(group)
-	if want := min(h.size(g), (len(h.hosts)-1)|1); len(nodes) < want || len(nodes) > int(g.Size) || g.margin(member.live) != g.margin(anyone) {
+	if want := min(s.sizeOf(group), (len(h.hosts)-1)|1); len(nodes) < want || len(nodes) > int(g.Size) || g.margin(member.live) != g.margin(anyone) {
 		return fmt.Errorf("it should have %d live voters", want)
 	}
 	for _, voter := range g.voters {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -27,6 +28,23 @@ func TestTheRootStaysAtThreeWhereFiveWouldHaveTheirMajorityInOneZone(t *testing.
 			t.Errorf("with nodes in %s the voters are in %s", zones, p.zones(cluster.RootGroup))
 		}
 	}
+}
+
+func TestARootThatOneZoneCanStopShrinksToThree(t *testing.T) {
+	drained := func(zones string, node uint32) *paper {
+		p := newPaper(t, zones)
+		p.settle()
+		p.alter(node, func(n *clusterpb.Node) { n.Draining = true })
+		p.settle()
+		return p
+	}
+	four := drained("abcab", 5)
+	knownbug.Expect(t, "root-never-shrinks", four.zones(cluster.RootGroup) == "aabc", "a drain leaves the root four voters, two of them in one zone")
+
+	five := drained("abcaaa", 3)
+	five.join("c", "")
+	five.settle()
+	knownbug.Expect(t, "root-never-shrinks", five.zones(cluster.RootGroup) == "aaabc", "once a zone's only node is replaced, three of five voters are in one zone")
 }
 
 func TestTheRootTakesOnlyMetaNodesThatAreUpAndDoesNotShrinkForAnOutage(t *testing.T) {
