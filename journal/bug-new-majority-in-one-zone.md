@@ -15,3 +15,23 @@ Such a root keeps its five, and the warning stays until there are five meta node
 The property test there now expects three voters of such a root.
 
 **Cost.** A cluster whose meta nodes are in two zones is never `ok`. A root that stays at three survives any zone, but not any two nodes.
+
+## Four voters
+
+Found by: an independent tester of that fix.
+
+**How it showed.** Of five meta nodes in the zones 1, 2, 3, 1 and 2, the last was retired. The root kept four voters, `status` was `ok`, and the loss of zone 1 stopped the root.
+
+**Cause.** Half of the voters in one zone was let pass, since three are four for a moment whenever one moves. But four can last.
+
+**Fix.** Half is let pass only while a voter has its successor or has been dismissed.
+
+**Test.** `TestHalfOfTheRootInOneZoneIsToldUnlessAVoterIsOnItsWayOut` in `internal/fleet/admin`. The planner's property test now works out the root's size itself.
+
+**Cost.** Such a cluster is not `ok` until it has a fifth meta node. A root that grows from three to five may show the warning for a moment, beside `GROUP_DEGRADED`.
+
+## Still open
+
+The warning is true, but the root is not mended: it keeps four voters, or five with three in one zone, where three would survive any zone.
+The same tester found that a drain of a zone's only meta node leads to five, since the root grows as soon as only two zones are left. Add the new node first.
+`TestARootThatOneZoneCanStopShrinksToThree` in `internal/fleet/replicas` shows both, as `root-never-shrinks`.

@@ -12,3 +12,17 @@ so a full cluster can still be restarted in turn. A node measures every second, 
 **Test.** `TestOkToStopDoesNotCountOnAVoterThatIsLowOnRoom` in `internal/node`.
 
 **Cost.** One `statfs` a second on each meta node, and three fields in messages. The answer may be a second old.
+
+## Beside a follower that lags
+
+Found by: an independent tester of that fix.
+
+**How it showed.** With one follower low and the other slow, `ok-to-stop` allowed the slow one's stop, and then every put was `full`.
+
+**Cause.** A voter that was a moment behind was counted as having no room, so a group that worked was taken as full already.
+
+**Fix.** A group is full already only if half of its voters or more say that they are short of room.
+
+**Test.** `TestAGroupIsNotFullAlreadyBecauseAVoterWithRoomLags` in `internal/fleet/admin`.
+
+**Cost.** A silent voter counts as having room too. So a group of five with two low voters and a silent one may hold up a stop that would make nothing worse.
