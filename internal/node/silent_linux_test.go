@@ -55,7 +55,7 @@ func TestUnreadListingsAreBoundedAndGiveWay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := newDoor(t)
 			// The node's sockets take after its listener's. They must hold less than a page.
-			listener, err := d.node.Listener.(*net.TCPListener).SyscallConn()
+			listener, err := d.node.Listener.(forgottenFirst).Listener.(*net.TCPListener).SyscallConn()
 			must(t, err)
 			must(t, listener.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 128<<10) }))
 			must(t, err)
