@@ -4757,7 +4757,9 @@ func (x *Inventories) GetNext() []byte {
 }
 
 type Describe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leaves out all but the settings, so that replicas which differ in other rows still agree on the answer.
+	OnlySettings  bool `protobuf:"varint,525,opt,name=only_settings,json=onlySettings,proto3" json:"only_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4790,6 +4792,13 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Describe) GetOnlySettings() bool {
+	if x != nil {
+		return x.OnlySettings
+	}
+	return false
 }
 
 type ListSnapshots struct {
@@ -6045,9 +6054,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05final\x18\x05 \x01(\bR\x05final\"U\n" +
 	"\vInventories\x122\n" +
 	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\n" +
-	"\n" +
-	"\bDescribe\"#\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"0\n" +
+	"\bDescribe\x12$\n" +
+	"\ronly_settings\x18\x8d\x04 \x01(\bR\fonlySettings\"#\n" +
 	"\rListSnapshots\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\"{\n" +
 	"\x06Census\x12.\n" +

@@ -2035,6 +2035,7 @@ func (m *Describe) CloneVT() *Describe {
 		return (*Describe)(nil)
 	}
 	r := new(Describe)
+	r.OnlySettings = m.OnlySettings
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -7573,6 +7574,18 @@ func (m *Describe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlySettings {
+		i--
+		if m.OnlySettings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xe8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -10815,6 +10828,9 @@ func (m *Describe) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.OnlySettings {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -22718,6 +22734,26 @@ func (m *Describe) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Describe: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 525:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlySettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlySettings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -197,6 +197,6 @@ func likeliestFirst(namespaces []*clusterpb.Namespace, suspects []*pb.Store) []*
 
 // settings asks a namespace, since the map has only those that it was created with.
 func (f *Fleet) settings(ctx context.Context, ns *clusterpb.Namespace) (*varvepb.Settings, error) {
-	answer, _, err := f.meta.QueryUnseconded(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
+	answer, _, err := f.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{OnlySettings: true}}})
 	return answer.GetDescription().GetSettings(), err
 }

@@ -211,15 +211,58 @@ func TestAPackThatTheLeadersRowsLackIsMended(t *testing.T) {
 	})
 }
 
-// What a commit asks the stores about, like what an inventory check does, comes from the leader's rows alone.
 func TestACommitsStoresAreAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
-	r := newOddRigWithout(t, 0, tablePacks)
-	var listed int
-	r.eventually("the odd replica answers", func() bool {
-		r.letOddLead()
-		answer, node, err := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: &pb.ListReferences{Of: pb.ListReferences_OF_ALL}}})
-		listed = len(answer.GetReferences().GetPacks())
-		return err == nil && node == r.odd
+	r := newOddRigWithout(t, onlyIfUrged, tablePacks)
+	r.eventually("the pack is listed", func() bool {
+		answer, _, _ := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: &pb.ListReferences{Of: pb.ListReferences_OF_ALL}}})
+		return len(answer.GetReferences().GetPacks()) == 1
 	})
-	knownbug.Expect(t, "wrong-rows", listed == 0, "the packs that a commit must confirm leave out one that two replicas have")
+}
+
+func TestACrashedStoreIsAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
+	r := newOddRigWithout(t, onlyIfUrged, tablePacks)
+	r.lose(r.pack, 0)
+	r.eventually("no lease keeps the check from being final", func() bool {
+		rows, err := r.server.Host().View(r.ns.Id)
+		must(t, err)
+		leases := namespace.OpenLeases(rows)
+		rows.Close()
+		for _, lease := range leases {
+			_, _ = r.meta.Propose(t.Context(), r.ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease.Id}}}, new(meta.Doubt))
+		}
+		return len(leases) == 0
+	})
+	r.startRepair()
+	locate := &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}}
+	r.eventually("the shard is rebuilt", func() bool {
+		// After an objection that came too late, it takes another crash to make the leader check again.
+		for _, led := range r.servers[r.odd].Led() {
+			if led.CrashIndex == 0 && led.NodesEpoch >= r.maps.Map().FatesEpoch() {
+				r.update(r.pack.Shards[0].Node, &clusterpb.UpdateNode{Crashed: true})
+			}
+		}
+		answer, err := r.servers[headNode].Ask(r.ns.Id, locate)
+		return err == nil && slices.ContainsFunc(answer.Located.Places[0].Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil })
+	})
+}
+
+// The rows of the stores say which nodes' news an idle namespace is woken for.
+func TestAnIdleLeaderWhoseRowsLackAStoreHearsOfItsLoss(t *testing.T) {
+	r := newRig(t)
+	pack := r.publish("cited")
+	lost := meta.StoreOf(r.maps.Map().Node(pack.Shards[0].Node))
+	lost.Down, lost.WrittenOff = true, true
+	db, err := tables.Open(tables.Options{FS: vfs.NewMem(), Dir: "tables", Parts: namespace.Parts()})
+	must(t, err)
+	defer db.Close()
+	rows, err := r.server.Host().View(r.ns.Id)
+	must(t, err)
+	defer rows.Close()
+	header, batch := &pb.Header{}, db.Batch(r.ns.Id)
+	defer batch.Close()
+	if !rows.Get([]byte("a"), header) || !namespace.Concerns(rows, []*pb.Store{lost}) {
+		t.Fatal("the right rows would not hear of it")
+	}
+	batch.Put([]byte("a"), header)
+	knownbug.Expect(t, "wrong-rows", !namespace.Concerns(&batch.Reader, []*pb.Store{lost}), "one replica's rows decide that a lost store is no news to its namespace")
 }

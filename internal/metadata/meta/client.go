@@ -77,11 +77,6 @@ func (c *Client) Query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Q
 	return c.query(ctx, ns, query, false, 0)
 }
 
-// QueryUnseconded takes the leader's word alone. It is for what an operator needs while the replicas differ.
-func (c *Client) QueryUnseconded(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, uint32, error) {
-	return c.queryBy(ctx, ns, query, &metapb.Request{Group: ns.Id, Body: encode(query), Unseconded: true}, 0)
-}
-
 // QueryWithin is Query for a node that is about to propose something. The query leaves with that, or after `wait`.
 func (c *Client) QueryWithin(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, wait time.Duration) (*pb.Answer, error) {
 	answer, _, err := c.query(ctx, ns, query, false, wait)
@@ -127,11 +122,7 @@ func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 }
 
 func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, anyReplica bool, wait time.Duration) (*pb.Answer, uint32, error) {
-	return c.queryBy(ctx, ns, query, &metapb.Request{Group: ns.Id, Body: encode(query), AnyReplica: anyReplica}, wait)
-}
-
-func (c *Client) queryBy(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, request *metapb.Request, wait time.Duration) (*pb.Answer, uint32, error) {
-	answer := &pb.Answer{}
+	answer, request := &pb.Answer{}, &metapb.Request{Group: ns.Id, Body: encode(query), AnyReplica: anyReplica}
 	s := c.search(kindQuery, request, "namespace "+ns.Name, ns.Replicas)
 	s.wait, s.question = wait, query
 	if err := s.run(ctx, answer); err != nil {

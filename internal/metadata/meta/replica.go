@@ -61,7 +61,7 @@ func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
 		defer r.pieces.took(time.Now())
 	}
 	result := r.machine.ApplyDecoded(batch, index, decoded)
-	return appliedEntry{result, r.results.add(index, sumOfResult(result))}
+	return appliedEntry{result, r.results.add(index, sumOfResult(result), sumOf(r.machine.Trouble()))}
 }
 
 func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }

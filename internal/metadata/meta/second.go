@@ -43,7 +43,9 @@ func (e appliedEntry) split() (any, resultSum) { return e.result, e.resultSum }
 
 type resultSum struct {
 	index, sum uint64
-	at         time.Time
+	// trouble is the hash of a namespace's Trouble after the entry.
+	trouble uint64
+	at      time.Time
 }
 
 // recentResults are those that a leader may still ask about, oldest first.
@@ -52,8 +54,8 @@ type recentResults struct {
 	sums []resultSum
 }
 
-func (rs *recentResults) add(index, sum uint64) resultSum {
-	made := resultSum{index, sum, time.Now()}
+func (rs *recentResults) add(index, sum, trouble uint64) resultSum {
+	made := resultSum{index, sum, trouble, time.Now()}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for len(rs.sums) > 0 && made.at.Sub(rs.sums[0].at) > slowPatience {
@@ -63,14 +65,14 @@ func (rs *recentResults) add(index, sum uint64) resultSum {
 	return made
 }
 
-func (rs *recentResults) find(index uint64) (sum uint64, found bool) {
+func (rs *recentResults) find(index uint64) (made resultSum, found bool) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	at, found := slices.BinarySearchFunc(rs.sums, index, func(made resultSum, index uint64) int { return cmp.Compare(made.index, index) })
 	if !found {
-		return 0, false
+		return resultSum{}, false
 	}
-	return rs.sums[at].sum, true
+	return rs.sums[at], true
 }
 
 // sumOfResult leaves out a header's counts. Nobody acts on those, and while they differed no lease could be had.
@@ -164,7 +166,10 @@ func (s *Server) secondResult(group uint64, done func(any, error)) func(any, err
 		}
 		s.move(status, &metapb.Motion{Group: group, Index: mine.index}, func(opinion *metapb.Opinion) {
 			if opinion != nil && opinion.Sum == mine.sum {
-				give()
+				// A leader whose rows show no trouble would never count its packs.
+				if give(); opinion.TroubleSum != mine.trouble {
+					s.differs(group, mine.index)
+				}
 				return
 			}
 			if opinion != nil {
@@ -233,8 +238,8 @@ func (s *Server) opineOnResult(ctx context.Context, motion *metapb.Motion, mark 
 	} else if r := s.replica(motion.Group); r != nil {
 		results = &r.results
 	}
-	if sum, found := results.find(motion.Index); found {
-		return &metapb.Opinion{Sum: sum}, nil
+	if made, found := results.find(motion.Index); found {
+		return &metapb.Opinion{Sum: made.sum, TroubleSum: made.trouble}, nil
 	}
 	return nil, errs.New(errs.Unavailable, "this replica no longer has the result of entry %d", motion.Index)
 }

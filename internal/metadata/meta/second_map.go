@@ -93,7 +93,7 @@ func (r *rootReplica) Apply(batch *tables.Batch, index uint64, command []byte) a
 	if r.commanded = index; r.machine.Map() != before {
 		r.made = append(r.made[max(0, len(r.made)+1-keptMaps):], mapFrom{r.machine.Map(), index})
 	}
-	return rootEntry{result, r.server.root.results.add(index, sumOf(result))}
+	return rootEntry{result, r.server.root.results.add(index, sumOf(result), 0)}
 }
 
 func (r *rootReplica) Finish(batch *tables.Batch) {

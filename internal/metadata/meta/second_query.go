@@ -20,15 +20,19 @@ func needsSecond(query *pb.Query) bool {
 	case *pb.Query_Describe, *pb.Query_ListTransactions, *pb.Query_ListLost, *pb.Query_FindCall:
 		return true
 	}
-	return readsForClient(query) || countsPacks(query)
+	return readsForClient(query) || needsNoObjection(query)
 }
 
-// countsPacks says that a voter can only object to the answer. Repair and removals are how a group gets its second replica back,
-// so they cannot wait for one.
-func countsPacks(query *pb.Query) bool {
-	switch query.Op.(type) {
-	case *pb.Query_Census, *pb.Query_ListHeld, *pb.Query_Inspect:
+// needsNoObjection says that a voter can only object to the answer. Repair and removals are how a group gets its second replica back,
+// so they cannot wait for one. Nor may commits and collection.
+func needsNoObjection(query *pb.Query) bool {
+	switch op := query.Op.(type) {
+	case *pb.Query_Census, *pb.Query_ListHeld, *pb.Query_Inspect, *pb.Query_ListReferences, *pb.Query_TakeInventory, *pb.Query_Survey:
 		return true
+	case *pb.Query_Find:
+		return len(op.Find.GetBlocks()) > 0 // One without blocks only finds the leader.
+	case *pb.Query_Describe:
+		return op.Describe.GetOnlySettings()
 	}
 	return false
 }
@@ -97,7 +101,7 @@ func (q *secondedQuery) decide(motion *metapb.Motion, mark *consensus.Mark, opin
 			}
 		case <-look.C:
 		}
-		unopposed := countsPacks(q.query) && (awaited == 0 || time.Since(answered) > objectionWait)
+		unopposed := needsNoObjection(q.query) && (awaited == 0 || time.Since(answered) > objectionWait)
 		if !differed && (unopposed || s.mayAnswerAlone(q.Group)) {
 			give()
 			return

@@ -141,6 +141,11 @@ func (m *Machine) Progress() Progress {
 	return p
 }
 
+// Trouble returns what repair is started by, as of the last entry.
+func (m *Machine) Trouble() *pb.Header {
+	return &pb.Header{TroubleIndex: m.header.TroubleIndex, MendedIndex: m.header.MendedIndex, FaultyPacks: m.header.FaultyPacks}
+}
+
 // step is the application of one entry.
 type step struct {
 	*Machine

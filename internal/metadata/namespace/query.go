@@ -108,7 +108,11 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListReferences:
 		q.answer.References = q.listReferences(op.ListReferences)
 	case *pb.Query_Describe:
-		q.answer.Description = q.describe()
+		if op.Describe.GetOnlySettings() {
+			q.answer.Description = &varvepb.Namespace{Settings: q.header.Settings}
+		} else {
+			q.answer.Description = q.describe()
+		}
 	case *pb.Query_ListSnapshots:
 		q.answer.Snapshots = listSnapshots(q.rows, op.ListSnapshots.GetFrom())
 	case *pb.Query_ListTransactions:

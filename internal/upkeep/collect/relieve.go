@@ -24,13 +24,17 @@ func planRelieving(p namespace.Progress, _ *state) *pb.Survey {
 	return &pb.Survey{MostBytes: relievingBytes}
 }
 
-// relieve goes through a page of fallbacks. This replica has applied their entries, so what the stores now say is of a later time.
+// relieve goes through a page of fallbacks. The replica that lists them has applied their entries, so what the stores now say is of a later time.
 // A fallback ends once all its blocks can be read where they have gone. The others move again, from the fallback.
 func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn) (outcome, error) {
 	t.plan.Fallbacks = append([]byte{}, t.state.relieveFrom...)
-	answer, err := r.survey(ns, t.plan)
-	if err != nil {
-		return outcome{}, err
+	// Rows that lack a block would end its fallback unasked. So a page that the voters have not let pass only serves to move blocks.
+	answer, _, doubt := r.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Survey{Survey: t.plan}})
+	var err error
+	if doubt != nil {
+		if answer, err = r.survey(ns, t.plan); err != nil {
+			return outcome{}, err
+		}
 	}
 	page := answer.Fallbacks
 	t.state.relieveFrom = page.Next
@@ -57,7 +61,7 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	if len(lacking) > 0 {
 		_, err = r.packs.Report(ctx, ns.Id, lacking)
 	}
-	if len(relieve.Keys) > 0 && err == nil {
+	if len(relieve.Keys) > 0 && err == nil && doubt == nil {
 		// Doubt does no harm: a later survey shows which are left.
 		_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Relieve{Relieve: relieve}}, new(meta.Doubt))
 	}
@@ -66,7 +70,7 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 			err = errors.Join(err, r.fallBack(ctx, ns, page, page.Successors[i], places))
 		}
 	}
-	return outcome{more: len(page.Next) > 0}, err
+	return outcome{more: len(page.Next) > 0}, errors.Join(err, doubt)
 }
 
 // fallBack takes blocks out of a pack that cannot be read, by copying them from where they lay before.

@@ -38,11 +38,29 @@ type check struct {
 	stores map[uint32]*pb.Inventory
 	// missed is set once some store has not.
 	missed bool
+	// doubted is set once a page has been had from this replica alone that the voters should have seen.
+	doubted bool
+}
+
+// page puts to the voters what may end in Checked, after which nobody looks again. If that fails, this replica's page still finds shards to mend.
+func (r *check) page(ctx context.Context, c Config, group uint64) (*pb.Answer, error) {
+	query := &pb.Query{Op: &pb.Query_TakeInventory{TakeInventory: &pb.TakeInventory{From: r.from, All: r.all, Checked: r.checked}}}
+	mine, err := c.ask(ctx, group, query)
+	if err != nil || r.all || r.doubted || !slices.ContainsFunc(mine.Inventories.GetStores(), (*pb.Inventory).GetFinal) {
+		return mine, err
+	}
+	if ns := c.namespace(group); ns != nil {
+		if unopposed, _, err := c.Meta.Query(ctx, ns, query); err == nil {
+			return unopposed, nil
+		}
+	}
+	r.doubted = true
+	return mine, nil
 }
 
 // advance takes one page, for the stores of the first, and reports whether the check is over.
 func (r *check) advance(ctx context.Context, c Config, group uint64) (over bool, err error) {
-	answer, err := c.ask(ctx, group, &pb.Query{Op: &pb.Query_TakeInventory{TakeInventory: &pb.TakeInventory{From: r.from, All: r.all, Checked: r.checked}}})
+	answer, err := r.page(ctx, c, group)
 	if err != nil {
 		return false, err
 	}
@@ -165,7 +183,7 @@ func (q *inquiry) advance(ctx context.Context, c Config, group uint64) (over boo
 	}
 	checked := &pb.Checked{}
 	for _, inventory := range q.check.stores {
-		if q.answered[inventory.Node] = inventory.CrashIndex; inventory.Final {
+		if q.answered[inventory.Node] = inventory.CrashIndex; inventory.Final && !q.check.doubted {
 			checked.Stores = append(checked.Stores, inventory)
 		}
 	}
