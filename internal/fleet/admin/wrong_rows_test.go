@@ -49,6 +49,17 @@ func newOddRig(t *testing.T, compareEvery time.Duration) *oddRig {
 }
 
 func newOddRigWithout(t *testing.T, compareEvery time.Duration, table string) *oddRig {
+	return newSpoiledRig(t, compareEvery, func(rows *tables.Reader, batch *tables.Batch) {
+		cursor := rows.ScanPrefix([]byte(table))
+		defer cursor.Close()
+		if !cursor.Valid() {
+			t.Fatal("the replica has no such row to lose")
+		}
+		batch.Delete(bytes.Clone(cursor.Key()))
+	})
+}
+
+func newSpoiledRig(t *testing.T, compareEvery time.Duration, spoil func(*tables.Reader, *tables.Batch)) *oddRig {
 	r := &oddRig{compareEvery: compareEvery, disks: map[uint32]vfs.FS{}, servers: map[uint32]*meta.Server{}}
 	newRigWith(t, metas-1, func(inner *rig) {
 		r.rig, r.servers[headNode] = inner, inner.server
@@ -64,7 +75,7 @@ func newOddRigWithout(t *testing.T, compareEvery time.Duration, table string) *o
 	r.awaitSameEntry()
 	r.mesh.Stop(r.odd)
 	must(t, r.servers[r.odd].Close())
-	r.dropRow(r.disks[r.odd], table)
+	r.editRows(r.disks[r.odd], spoil)
 	r.mesh.Restart(r.odd, 1)
 	r.startServer(r.odd)
 	r.letOddLead()
@@ -93,16 +104,11 @@ func (r *oddRig) startServer(id uint32) {
 	Serve(net, server.Host(), func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} })
 }
 
-func (r *oddRig) dropRow(disk vfs.FS, table string) {
+func (r *oddRig) editRows(disk vfs.FS, edit func(*tables.Reader, *tables.Batch)) {
 	db, err := tables.Open(tables.Options{FS: disk, Dir: "meta/tables", Parts: namespace.Parts()})
 	must(r.t, err)
 	rows, batch := db.View(r.ns.Id), db.Batch(r.ns.Id)
-	cursor := rows.ScanPrefix([]byte(table))
-	if !cursor.Valid() {
-		r.t.Fatal("the replica has no such row to lose")
-	}
-	batch.Delete(bytes.Clone(cursor.Key()))
-	cursor.Close()
+	edit(rows, batch)
 	rows.Close()
 	must(r.t, batch.Commit())
 	batch.Close()
@@ -243,6 +249,19 @@ func TestACrashedStoreIsAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
 		}
 		answer, err := r.servers[headNode].Ask(r.ns.Id, locate)
 		return err == nil && slices.ContainsFunc(answer.Located.Places[0].Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil })
+	})
+}
+
+func TestAStopIsNotJudgedBySettingsThatOnlyTheLeaderHas(t *testing.T) {
+	r := newSpoiledRig(t, onlyIfUrged, func(rows *tables.Reader, batch *tables.Batch) {
+		header := &pb.Header{}
+		rows.Get([]byte("a"), header)
+		header.Settings.Copies.Parity = 1
+		batch.Put([]byte("a"), header)
+	})
+	r.eventually("the settings are the voters'", func() bool {
+		settings, _ := r.settings(t.Context(), r.ns)
+		return settings.GetCopies().GetParity() == 2
 	})
 }
 

@@ -109,7 +109,11 @@ func (m *Member) saveMaps(ctx context.Context) {
 		changed := m.Maps.Changed()
 		stopping := ctx.Err() != nil
 		if current := m.Maps.Map(); current.Epoch() > savedEpoch {
-			if err := SaveRecord(m.FS, m.Dir, mapFile, current.Since(0)); err != nil {
+			whole, err := current.CheckedSince(0)
+			if err == nil {
+				err = SaveRecord(m.FS, m.Dir, mapFile, whole)
+			}
+			if err != nil {
 				m.Log.Warn("cannot save the map", "error", err)
 			} else {
 				savedEpoch = current.Epoch()

@@ -51,7 +51,7 @@ func (m *Member) standing(greeting *membershippb.Greeting) *membershippb.Standin
 	caller := greeting.Caller
 	m.Addresses.note(caller, false)
 	if caller == nil || m.Screen(transport.Peer{Node: caller.Node, Incarnation: caller.Incarnation}, caller.Address) == nil {
-		standing.Delta = current.Since(greeting.Epoch)
+		standing.Delta, _ = current.CheckedSince(greeting.Epoch) // The caller also hears of the map from others.
 		standing.Moved = append([]*membershippb.Whereabouts{m.whereabouts()}, m.Addresses.moved()...)
 	}
 	return standing
@@ -86,7 +86,11 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 	if current.Epoch() < result.Epoch {
 		return nil, errs.New(errs.Unavailable, "the join has not reached the map at %s yet", m.Address)
 	}
-	return &membershippb.Admission{Disk: result.Disk, Map: current.Since(0)}, nil
+	whole, err := current.CheckedSince(0)
+	if err != nil {
+		return nil, err
+	}
+	return &membershippb.Admission{Disk: result.Disk, Map: whole}, nil
 }
 
 // checkSuccession refuses a disk that would take the place of one which a group needs beside a voter that has just died.

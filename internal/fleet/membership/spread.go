@@ -44,7 +44,8 @@ func (m *Member) pushMaps(ctx context.Context) {
 }
 
 func newPush(m *cluster.Map, since uint64) *membershippb.Ping {
-	push := &membershippb.Ping{Epoch: m.Epoch(), Delta: m.Since(since)}
+	push := &membershippb.Ping{Epoch: m.Epoch()}
+	push.Delta, _ = m.CheckedSince(since) // Without one, the peer fetches it, and in the end from another.
 	if push.SizeVT() > maxPushBytes {
 		push.Delta = nil
 	}
@@ -152,5 +153,9 @@ func (m *Member) handleFetch(_ transport.Peer, request []byte, reply transport.R
 		reply(nil, errs.New(errs.Invalid, "unreadable request for the map: %v", err))
 		return
 	}
-	reply(m.Maps.Map().Since(ping.Epoch), nil)
+	if delta, err := m.Maps.Map().CheckedSince(ping.Epoch); err != nil {
+		reply(nil, errs.From(err, errs.Unavailable))
+	} else {
+		reply(delta, nil)
+	}
 }

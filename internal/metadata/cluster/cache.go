@@ -21,8 +21,9 @@ type cached struct {
 
 // NewCache returns a cache with an empty map, which takes its cluster from the first delta.
 func NewCache() *Cache {
-	c := &Cache{}
-	c.current.Store(&cached{m: NewMap(nil), replaced: make(chan struct{})})
+	c, m := &Cache{}, NewMap(nil)
+	m.sums = &recordSums{sums: map[record]uint64{}}
+	c.current.Store(&cached{m: m, replaced: make(chan struct{})})
 	return c
 }
 
@@ -42,7 +43,9 @@ func (c *Cache) Merge(delta *clusterpb.Delta) bool {
 		return false
 	}
 	if delta.GetEpoch() > old.m.epoch {
-		c.current.Store(&cached{m: old.m.with(delta), replaced: make(chan struct{})})
+		m := old.m.with(delta)
+		m.sums.note(m, delta)
+		c.current.Store(&cached{m: m, replaced: make(chan struct{})})
 		close(old.replaced)
 	}
 	return true

@@ -46,6 +46,9 @@ type Map struct {
 	homes        []*clusterpb.Home
 	homeGateways func() [][]string
 	homeLeaders  func() map[uint32]bool
+
+	// sums is nil in a map that no cache has made.
+	sums *recordSums
 }
 
 // NewMap returns the map that holds just the records of a delta.

@@ -116,7 +116,11 @@ func (s *Server) answerRoot(c call) {
 		s.answerArchived(c, query.Archived)
 		return
 	}
-	c.answer(s.maps.Map().Since(query.Since), 0)
+	if delta, err := s.maps.Map().CheckedSince(query.Since); err != nil {
+		c.refuse(err)
+	} else {
+		c.answer(delta, 0)
+	}
 }
 
 func (s *Server) answerNamespace(c call) {
