@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ const (
 	firstMeta = lastNode + 1
 	metas     = 3
 	// A node's packs are found by the rows of their layouts.
-	tableLayouts, tablePacks = "L", "p"
+	tableLayouts, tablePacks, tableStores = "L", "p", "n"
 	// Replicas compare with this period only when an answer has differed, and with 0 never.
 	onlyIfUrged = 1_000_000 * time.Hour
 )
@@ -225,19 +226,23 @@ func TestACommitsStoresAreAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
 	})
 }
 
-func TestACrashedStoreIsAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
-	r := newOddRigWithout(t, onlyIfUrged, tablePacks)
-	r.lose(r.pack, 0)
-	r.eventually("no lease keeps the check from being final", func() bool {
+func (r *oddRig) endLeases() {
+	r.eventually("no lease is open", func() bool {
 		rows, err := r.server.Host().View(r.ns.Id)
-		must(t, err)
+		must(r.t, err)
 		leases := namespace.OpenLeases(rows)
 		rows.Close()
 		for _, lease := range leases {
-			_, _ = r.meta.Propose(t.Context(), r.ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease.Id}}}, new(meta.Doubt))
+			_, _ = r.meta.Propose(r.t.Context(), r.ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease.Id}}}, new(meta.Doubt))
 		}
 		return len(leases) == 0
 	})
+}
+
+func TestACrashedStoreIsAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
+	r := newOddRigWithout(t, onlyIfUrged, tablePacks)
+	r.lose(r.pack, 0)
+	r.endLeases()
 	r.startRepair()
 	locate := &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}}
 	r.eventually("the shard is rebuilt", func() bool {
@@ -265,12 +270,41 @@ func TestAStopIsNotJudgedBySettingsThatOnlyTheLeaderHas(t *testing.T) {
 	})
 }
 
+func TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsWrittenOff(t *testing.T) {
+	r := newSpoiledRig(t, onlyIfUrged, func(rows *tables.Reader, batch *tables.Batch) {
+		cursor := rows.ScanPrefix([]byte(tableStores))
+		defer cursor.Close()
+		for ; cursor.Valid(); cursor.Next() {
+			store := &pb.Store{}
+			cursor.Read(store)
+			store.Layouts = 0
+			batch.Put(bytes.Clone(cursor.Key()), store)
+		}
+	})
+	r.endLeases()
+	r.awaitSameEntry()
+	r.startRepair()
+	gone, locate := r.pack.Shards[0].Node, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}}
+	r.markDown(gone)
+	r.update(gone, &clusterpb.UpdateNode{WrittenOff: new(true)})
+	r.eventually("the shard is rebuilt", func() bool {
+		// If the other replicas were busy, it takes more news of the store to have them asked again.
+		for _, led := range r.servers[r.odd].Led() {
+			if led.Group == r.ns.Id {
+				r.update(gone, &clusterpb.UpdateNode{Crashed: true})
+			}
+		}
+		answer, err := r.server.Ask(r.ns.Id, locate)
+		return err == nil && !slices.ContainsFunc(answer.Located.Places[0].Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Node == gone })
+	})
+}
+
 // The rows of the stores say which nodes' news an idle namespace is woken for.
-func TestAnIdleLeaderWhoseRowsLackAStoreHearsOfItsLoss(t *testing.T) {
+func TestAnIdleLeaderWhoseRowsHaveNothingOnAStoreHearsOfItsCrash(t *testing.T) {
 	r := newRig(t)
 	pack := r.publish("cited")
-	lost := meta.StoreOf(r.maps.Map().Node(pack.Shards[0].Node))
-	lost.Down, lost.WrittenOff = true, true
+	crashed := meta.StoreOf(r.maps.Map().Node(pack.Shards[0].Node))
+	crashed.Crashes++
 	db, err := tables.Open(tables.Options{FS: vfs.NewMem(), Dir: "tables", Parts: namespace.Parts()})
 	must(t, err)
 	defer db.Close()
@@ -279,9 +313,10 @@ func TestAnIdleLeaderWhoseRowsLackAStoreHearsOfItsLoss(t *testing.T) {
 	defer rows.Close()
 	header, batch := &pb.Header{}, db.Batch(r.ns.Id)
 	defer batch.Close()
-	if !rows.Get([]byte("a"), header) || !namespace.Concerns(rows, []*pb.Store{lost}) {
+	if !rows.Get([]byte("a"), header) || !namespace.Concerns(rows, []*pb.Store{crashed}) {
 		t.Fatal("the right rows would not hear of it")
 	}
 	batch.Put([]byte("a"), header)
-	knownbug.Expect(t, "wrong-rows", !namespace.Concerns(&batch.Reader, []*pb.Store{lost}), "one replica's rows decide that a lost store is no news to its namespace")
+	batch.Put(binary.BigEndian.AppendUint64([]byte(tableStores), uint64(crashed.Node)), meta.StoreOf(r.maps.Map().Node(crashed.Node)))
+	knownbug.Expect(t, "wrong-rows", !namespace.Concerns(&batch.Reader, []*pb.Store{crashed}), "one replica's rows decide that a store's crash is no news to its namespace")
 }
