@@ -83,6 +83,43 @@ Repair logged the namespace as mended, so that not even a leader with the right 
 **The cost.** Every voter makes these counts. Repair makes two more for each trouble, outside its share of the leader's time. `status` makes two or three for each namespace where it often made one, and may take 1 s longer.
 While two replicas count packs differently and no third decides, a drain does not end, `ok-to-stop` says no, `node rm` needs `--force`, and `status` says `PACKS_UNCOUNTED`. None of it was measured. No format changes.
 
+## The lists of shards, the settings, and trouble
+
+Found by: the author of the fix for a pack that the leader's rows lack, who left these untried.
+
+**How it showed.** Each of these went by one replica's rows.
+
+| Question | What wrong rows did |
+| --- | --- |
+| `ListReferences` | A commit's stores were not asked about a pack, so a copy of lost bytes could be acknowledged. |
+| `Survey` of fallbacks | Rows that lacked a block ended its fallback unasked. If the new pack was lost, that was the last copy. |
+| `Survey` of weak blocks | A raise could be logged as done with a pack left weak. |
+| `TakeInventory` | A crashed store was logged as checked, with a shard missing. |
+| `Find` | A client was told wrongly which blocks it need not send. No data is lost by that, since every replica checks the commit. |
+| The settings | `ok-to-stop` and a drain were judged by schemes that the namespace does not have. |
+| Whether there is trouble | Repair never began. |
+
+**The fix.** The first six must now go unopposed, as a count must. If nobody has an opinion, the leader's answer stands, so nothing waits for a second replica to exist.
+
+- If the voters oppose a page of fallbacks or of a crashed store's last check, the leader's own page still serves to move blocks and report shards. Only `Relieve` and `Checked` are held back.
+- The settings are asked for alone, so a dispute over other rows holds up no drain.
+- With a command's result, a voter gives a hash of the trouble that its rows show. If that differs, the rows are compared at once. The result is given all the same.
+- When a store is written off, a leader whose rows have nothing there asks another replica, without waking the group. If that one has packs there, the rows are compared.
+
+**Tried first, and dropped:** a write-off woke every namespace, as a drain does. That broke the rule that a failure costs an idle namespace with nothing there no entry: `TestOnlyTheNamespacesThatHaveShardsOnAFailedStoreLogAnything` and
+`TestANodeThatHoldsNothingOfANamespaceIsNoTroubleToIt` failed.
+
+**What needs no second.** The surveys for re-coding, compaction and mending only choose what to move. Every replica judges the swap by its own rows, refuses a weaker pack, and keeps the old one as a fallback. A pack that is left out stays as it is.
+The routine inventory check, and a crashed store's first, log nothing but shards that a store lacks, and are made again. A pack that they leave out waits for the next one with the right rows.
+
+**The tests.** These fail without it: `TestAListOfShardsOrASettingThatTheVotersOpposeIsNotGiven`, `TestACommitsStoresAreAskedAboutAPackThatTheLeadersRowsLack` (which was expected to fail), `TestAFallbackDoesNotEndOnTheWordOfRowsThatLackItsBlock`,
+`TestACrashedStoreIsAskedAboutAPackThatTheLeadersRowsLack`, `TestAStopIsNotJudgedBySettingsThatOnlyTheLeaderHas`, `TestALeaderWhoseRowsShowNoTroubleIsStoppedAtItsNextCommand` and
+`TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsWrittenOff`. `TestListsOfShardsAndSettingsAreGivenWhileNoVoterCanAnswer` and `TestSettingsAreGivenWhileOtherRowsDiffer` guard the good requests.
+
+**The cost.** A round to a follower for each such page, so for each copy and each publish that reuses blocks, and every voter does the page's work. A page waits 250 ms for an unaided leader, and up to 3 s if the voters are silent.
+The leader reads a crashed store's last check twice. A write-off costs up to two questions to other nodes for each namespace with nothing there. While two replicas differ on a page and no third decides, the commits that need it are `unavailable`, its fallbacks and
+its raise do not end, and its crashed store stays unchecked. None of it was measured. Nothing on disk changes. `Describe.only_settings` and `Opinion.trouble_sum` are new.
+
 ## What is left
 
 - **A replica that is alone.** In an outage snapshots and versions are read on one replica's word, as P37 demands, and a group of one voter has no other. Nothing can close that.
@@ -90,8 +127,9 @@ While two replicas count packs differently and no third decides, a drain does no
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other. To refuse a copy's word would stop a group that has just mended itself and lost its third voter.
   `TestACountThatIsWrongOnTwoReplicasAlikeIsNotGiven` is expected to fail.
 - **The root.** Its results and its map [are now seconded too](bug-new-wrong-root.md#the-wrong-map-spread), with the same limits.
-- **A count that nobody opposes in time.** That includes a disputed replica beside only its copy. `TestAWrongCountIsNotGivenWhileNoVoterCanObject` is expected to fail. If repair logs such a count as mended, the pack waits for the namespace's next trouble,
+- **A count that nobody opposes in time.** That includes a disputed replica beside only its copy. `TestAWrongCountIsNotGivenWhileNoVoterCanObject` is expected to fail. The same holds for the lists of shards and the settings. If repair logs such a count as mended, the pack waits for the namespace's next trouble,
   even after the rows are put right. `status` gives its second replicas 1 s in all, and compares only counts of the same entry, so of a namespace that is being written to it may go by one. In a group that waits, a replica that is ahead of the others is alone.
-- **Not tried:** a leader whose rows show no trouble and no faulty pack at all starts no count. And one replica lists the shards that the stores are asked about for a commit (`ListReferences`, `Find`), an inventory check (`TakeInventory`),
-  and re-coding or the end of a fallback (`Survey`). So a loss can go unseen there. The settings by which a drain or a stop is judged are the leader's too. All could be put to the voters, which would add a round to each copy.
-  `TestACommitsStoresAreAskedAboutAPackThatTheLeadersRowsLack` is expected to fail.
+- **Trouble that an idle leader overlooks.** If its rows have nothing on a store, it does not hear that the store is down or has crashed. It is found at the namespace's next command, at the store's write-off, or when the replicas next compare.
+  `TestAnIdleLeaderWhoseRowsHaveNothingOnAStoreHearsOfItsCrash` is expected to fail. To ask another replica at every crash too would cost a question for each namespace and each node that restarts, and was not built.
+  At a write-off the question is put once, by whoever leads then, and counts only if a replica answers from the same entry. An idle leader whose rows lack trouble that is already logged waits for a command or the comparison too.
+  Repair is only late in these cases, since the other replicas keep the trouble, but data is lost if more stores fail meanwhile than the protection covers.

@@ -43,6 +43,22 @@ An unaided leader waits 250 ms. A node whose saved map is older than its rows of
 While the only two voters that run differ on a change, the map stands still and the root answers no fresh read, and so no `node rm`, until a third voter returns. If none ever does, that has no end. Namespaces go on from the last map.
 Nothing on disk changes. `Motion.map_since` is new.
 
+## A node passed on its spoiled copy
+
+Found by: the author of the fix above, who left it untried.
+
+**How it showed.** A record that changed in one node's memory was saved under a good checksum, and given to every node that was behind, or joined through it.
+
+**The cause.** Nothing compared a record with what it had been when it arrived.
+
+**The fix.** A cache hashes each record as it merges it, and again before the record leaves in a push, a fetch, a greeting, an admission, a fresh read of the root or the saved file (`cluster/sums.go`). Changes with a record that differs do not leave.
+The sender checks, so no node ever refuses a change or has to start over. The saved map stays right, and a restart cures the node.
+
+**The test.** `TestARecordThatHasGoneWrongInMemoryIsNeitherPassedOnNorSaved` fails without it.
+
+**The cost.** A hash of each record that is merged, sent or saved, and a table entry for each. That was not measured. Until such a node restarts or the record next changes, it saves no map and admits no newcomer, and its log says so when it tries to save.
+If it leads the root, a node that lacks the record gets no fresh read before it has heard from another. No format changes.
+
 ## What is left
 
 In these cases a wrong map still spreads and is believed, though nothing is erased on it. The known bug is `wrong-root`.
@@ -51,5 +67,6 @@ In these cases a wrong map still spreads and is believed, though nothing is eras
   So does a voter that starts, and for a second finds no leader and gets no opinion: after a loss of power, its rows may be all that names the others' addresses. Neither does so in a dispute, or while an objection stands.
   `TestAReplicaOfTheRootThatStartsAloneGivesNoWrongMap` is expected to fail.
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other.
-- **A node's own copy.** A map that was right can go wrong in any node's memory. That node believes it, saves it, and passes it on to those that are behind. `TestATombstoneThatOnlyTheRootsLeaderHasHidesNoFile`, which spoils such a copy, is expected to fail.
-  No second voter can help that node. A checksum that travels with the map could protect the others, and was not tried: a node that refuses changes would need a way to start over, and the recovery of old disks relies on every map catching up.
+- **A node's own copy.** A node whose map has gone wrong in memory believes it, and no second voter can help it. It [keeps a spoiled record to itself](#a-node-passed-on-its-spoiled-copy). But it still passes on a map that lacks a record, has a wrong epoch
+  or list of the root's voters, or took a change that was already wrong when it was merged. `TestATombstoneThatOnlyTheRootsLeaderHasHidesNoFile`, which merges such a change, is expected to fail.
+  A checksum of the whole map, made by the root, could show those to the other nodes. It was not built: a node that refuses changes would need a way to start over, and the recovery of old disks relies on every map catching up.
