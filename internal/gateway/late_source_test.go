@@ -123,10 +123,228 @@ func TestCopiesAndMovesOfAHotFileEndAndItsWritersDoNotFail(t *testing.T) {
 	writing.Wait()
 }
 
+// lateFile runs a write that comes to take some bytes, which were read for another commit before it was asked for. If they have
+// rotted since, it is to be refused. Else it is to leave them at "e/z".
+func lateFile(t *testing.T, write func(r *rig, data []byte, rot func()) error) {
+	for name, rots := range map[string]bool{"rotten": true, "sound": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, data := newCopiesRig(t), random(wholeBlock)
+			r.put(Destination{}, "old", data)
+			r.put(Destination{}, "d/z", random(100))
+			err := write(r, data, func() {
+				if rots {
+					r.rotCopies(data[wholeBlock-100:])
+				}
+			})
+			if !rots {
+				must(t, err)
+				r.wantFile("e/z", data)
+			} else if !errs.Is(err, errs.Damaged) && !errs.Is(err, errs.Unavailable) {
+				t.Fatalf("got %v, for a copy of a file that had rotted before it was asked for", err)
+			}
+		})
+	}
+}
+
+// merged follows a write to a branch, unless that was refused. It fails the test if the merge does, since the write is then acknowledged already.
+func (r *rig) merged(branch string, err error) error {
+	if err == nil && branch != "" {
+		must(r.t, r.merge(branch, "ours"))
+	}
+	return err
+}
+
+// manyPacks gives a folder too many for one short question.
+func (r *rig) manyPacks(folder string) {
+	for i := range 130 {
+		r.put(Destination{}, fmt.Sprint(folder, i), random(100))
+	}
+}
+
+// fill makes a folder too large for one entry.
+func (r *rig) fill(folder string) {
+	p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)
+	must(r.t, err)
+	defer p.Close()
+	for i := range 5000 {
+		must(r.t, p.Add(putOf(fmt.Sprint(folder, i)), Whole{bytes.NewReader(nil)}))
+	}
+	_, err = p.Commit(nil)
+	must(r.t, err)
+}
+
 func TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
 	t.Parallel()
-	r := newCopiesRig(t)
+	for _, ref := range []string{"~0", "2999-01-01", "~1"} {
+		t.Run(ref, func(t *testing.T) {
+			t.Parallel()
+			lateFile(t, func(r *rig, _ []byte, rot func()) error {
+				r.put(Destination{}, "other", random(100))
+				first := r.vouched("", copyOf("old", "d/z", false))
+				rot()
+				second := r.vouched("", copyOfFolder("d/", ref, "e/"))
+				must(r.t, first())
+				r.put(Destination{}, "other", random(100))
+				return second()
+			})
+		})
+	}
+}
+
+// The file comes after the second attempt's question, too.
+func TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		branch, ref string
+		large       bool
+	}{"~1": {"", "~1", false}, "branch ~0": {"branch", "~0", false}, "branch ~1": {"branch", "~1", false}, "branch large": {"branch", "~0", true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lateFile(t, func(r *rig, _ []byte, rot func()) error {
+				if c.large {
+					r.fill("d/")
+				}
+				if c.branch != "" {
+					r.beginRef(c.branch)
+				}
+				other := func() { r.put(Destination{}, "other", random(100)) }
+				other()
+				first := r.vouched("", copyOf("old", "d/z", false))
+				rot()
+				r.askedAgain = sync.OnceFunc(func() { must(r.t, first()); other() })
+				return r.merged(c.branch, r.overtake(c.branch, copyOfFolder("d/", c.ref, "e/"), other))
+			})
+		})
+	}
+}
+
+func TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *testing.T) {
+	t.Parallel()
+	for _, large := range []bool{false, true} {
+		t.Run(fmt.Sprint("large ", large), func(t *testing.T) {
+			t.Parallel()
+			lateFile(t, func(r *rig, _ []byte, rot func()) error {
+				if large {
+					r.fill("d/")
+				}
+				first := r.vouched(r.beginRef("branch"), copyOf("old", "d/z", false))
+				rot()
+				second := r.vouched("branch", copyOf("d/", "e/", true))
+				must(r.t, first())
+				return r.merged("branch", second())
+			})
+		})
+	}
+}
+
+// Its first files are all that a last question would have read.
+func TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+	t.Parallel()
+	lateFile(t, func(r *rig, _ []byte, rot func()) error {
+		r.manyPacks("d/")
+		first := r.vouched("", copyOf("old", "d/z", false))
+		rot()
+		p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)
+		must(r.t, err)
+		defer p.Close()
+		must(r.t, p.Add(copyOf("d/", "e/", false), nil))
+		must(r.t, p.spillPiece())
+		must(r.t, first())
+		must(r.t, p.Add(putOf("note"), Whole{bytes.NewReader(nil)}))
+		_, err = p.Commit(nil)
+		return err
+	})
+}
+
+// A writer overtakes each question, unless it is made to wait.
+func TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ written, to, ref string }{
+		"~0": {"", "", "~0"}, "~1": {"", "", "~1"}, "to a branch": {"", "branch", "~0"}, "within a branch": {"branch", "branch", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newCopiesRig(t)
+			r.put(Destination{}, "d/z", random(100))
+			r.put(Destination{}, "d/z", random(100))
+			r.beginRef("branch")
+			var writing sync.WaitGroup
+			var done atomic.Bool
+			defer writing.Wait()
+			defer done.Store(true)
+			for range 4 {
+				writing.Go(func() {
+					for !done.Load() {
+						if _, err := r.publish(Destination{Transaction: c.written}, nil, &pb.Change{Change: putOf("d/z")}, Whole{bytes.NewReader(random(100))}); err != nil {
+							t.Error(err)
+							return
+						}
+					}
+				})
+			}
+			// A client starts over, should a crowded machine make its freezes lapse.
+			for made, refused := 0, 0; made < 3; {
+				if err := r.change(c.to, copyOfFolder("d/", c.ref, "e/")); err == nil {
+					made++
+				} else if refused++; refused > 3 || !errs.Is(err, errs.Unavailable) {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+// Large commits wait for no freeze.
+func TestAWriteThatIsOvertakenEveryTimeIsRefusedWithNothingApplied(t *testing.T) {
+	t.Parallel()
+	r, overtakings := newCopiesRig(t), 0
 	r.put(Destination{}, "d/z", random(100))
-	knownbug.Expect(t, "late-source", r.afterLateCommit("", copyOfFolder("d/", "~0", "e/"), random(wholeBlock), true) == nil,
-		"a copy from ~0 is acknowledged on the stores' word about the commit that has just replaced its source, which is older than the copy's request")
+	r.askedAgain = func() {
+		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
+		must(t, err)
+		defer p.Close()
+		must(t, p.Add(copyOf("d/z", "d/z", false), nil))
+		must(t, p.spillPiece())
+		must(t, p.Add(putOf("note"), Whole{bytes.NewReader(nil)}))
+		_, err = p.Commit(nil)
+		must(t, err)
+		overtakings++
+	}
+	err := r.overtake("", copyOfFolder("d/", "~0", "e/"), r.askedAgain)
+	if !errs.Is(err, errs.Unavailable) || !errs.From(err, "").Settled || r.describe().Head != uint64(1+overtakings) {
+		t.Fatalf("got %v and version %d, after %d other commits", err, r.describe().Head, overtakings)
+	}
+}
+
+// readForAnother has the stores read a large source for one attempt at a copy to a branch, whose client is told to ask again. Then the source rots.
+func readForAnother(t *testing.T, leave func(*Publish)) (copyAgain func() error) {
+	r, data := newCopiesRig(t), random(wholeBlock)
+	r.manyPacks("d/")
+	r.put(Destination{}, "d/z", data)
+	p, err := r.Begin(t.Context(), Destination{Namespace: tiles, Transaction: r.beginRef("branch")}, 0)
+	must(t, err)
+	defer p.Close()
+	must(t, p.Add(copyOf("d/", "e/", false), nil))
+	request, err := r.newRequest(t.Context(), p.ns, nil)
+	must(t, err)
+	_, err = p.confirmPiece(request, false)
+	must(t, err)
+	p.readings[0].expiry.Stop()
+	leave(p)
+	p.readings = nil
+	r.rotCopies(data[wholeBlock-100:])
+	return func() error { return r.change("branch", copyOf("d/", "e/", false)) }
+}
+
+func TestALargeWriteToABranchIsNotAcknowledgedOnAnotherRequestsReading(t *testing.T) {
+	t.Parallel()
+	if err := readForAnother(t, func(*Publish) {})(); !errs.Is(err, errs.Damaged) {
+		t.Fatalf("got %v, for a copy of a file that had rotted before it was asked for", err)
+	}
+}
+
+func TestALargeWriteToABranchIsNotAcknowledgedOnAReadingThatAnotherClientHasLeft(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "left-reading", readForAnother(t, (*Publish).leaveReadings)() == nil,
+		"a large write to a branch is acknowledged on the reading for an equal one, whose client was to come back under another ID")
 }

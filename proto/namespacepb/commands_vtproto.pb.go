@@ -301,6 +301,15 @@ func (m *Command_Vouch) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_Fence) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_Fence)(nil)
+	}
+	r := new(Command_Fence)
+	r.Fence = m.Fence.CloneVT()
+	return r
+}
+
 func (m *Command_Batch) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Batch)(nil)
@@ -320,6 +329,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.SeekFrom = m.SeekFrom
 	r.Attempt = m.Attempt.CloneVT()
 	r.Awaited = m.Awaited
+	r.Freezes = m.Freezes
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -373,6 +383,10 @@ func (m *Commit) CloneVT() *Commit {
 	if rhs := m.CopiesHead; rhs != nil {
 		tmpVal := *rhs
 		r.CopiesHead = &tmpVal
+	}
+	if rhs := m.CopiesWritten; rhs != nil {
+		tmpVal := *rhs
+		r.CopiesWritten = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -943,6 +957,7 @@ func (m *Seal) CloneVT() *Seal {
 	r := new(Seal)
 	r.IfEmpty = m.IfEmpty
 	r.IfNoHistory = m.IfNoHistory
+	r.Turn = m.Turn.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1464,6 +1479,8 @@ func (m *ListReferences) CloneVT() *ListReferences {
 	r.Transaction = m.Transaction
 	r.From = m.From
 	r.FromBlock = m.FromBlock
+	r.WrittenSince = m.WrittenSince
+	r.BornSince = m.BornSince
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -3100,6 +3117,27 @@ func (m *Command_Vouch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_Fence) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Fence != nil {
+		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Commit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3129,6 +3167,25 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Freezes {
+		i--
+		if m.Freezes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.CopiesWritten != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CopiesWritten))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.CopiesHead != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CopiesHead))
@@ -4756,6 +4813,18 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Turn != nil {
+		size, err := m.Turn.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.IfNoHistory {
 		i--
 		if m.IfNoHistory {
@@ -6108,6 +6177,20 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BornSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BornSince))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.WrittenSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenSince))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FallbacksOf != nil {
 		if vtmsg, ok := interface{}(m.FallbacksOf).(interface {
@@ -8993,6 +9076,18 @@ func (m *Command_Vouch) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_Fence) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Fence != nil {
+		l = m.Fence.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Commit) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9072,6 +9167,12 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.CopiesHead != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CopiesHead))
+	}
+	if m.CopiesWritten != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CopiesWritten))
+	}
+	if m.Freezes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9630,6 +9731,10 @@ func (m *Seal) SizeVT() (n int) {
 	}
 	if m.IfNoHistory {
 		n += 3
+	}
+	if m.Turn != nil {
+		l = m.Turn.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10284,6 +10389,12 @@ func (m *ListReferences) SizeVT() (n int) {
 			l = proto.Size(m.FallbacksOf)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WrittenSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenSince))
+	}
+	if m.BornSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BornSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12719,6 +12830,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 555:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Command_Fence); ok {
+				if err := oneof.Fence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Turn{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Command_Fence{Fence: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13214,6 +13366,46 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CopiesHead = &v
+		case 510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiesWritten", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CopiesWritten = &v
+		case 511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Freezes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Freezes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16302,6 +16494,42 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfNoHistory = bool(v != 0)
+		case 555:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Turn", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Turn == nil {
+				m.Turn = &Turn{}
+			}
+			if err := m.Turn.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19517,6 +19745,44 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 512:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenSince", wireType)
+			}
+			m.WrittenSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 519:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BornSince", wireType)
+			}
+			m.BornSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BornSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
