@@ -164,8 +164,12 @@ type Entry struct {
 	CountsDeletion bool `protobuf:"varint,450,opt,name=counts_deletion,json=countsDeletion,proto3" json:"counts_deletion,omitempty"`
 	// A file that a fallback may have is refused as `unavailable`, not as `damaged`. Entries of format 3.10 and before lack this.
 	HeedsFallbacks bool `protobuf:"varint,485,opt,name=heeds_fallbacks,json=heedsFallbacks,proto3" json:"heeds_fallbacks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Branches of one name are told apart, by their IDs and by the keys of their merges. Entries of format 3.10 and before lack this.
+	TellsBranchesApart bool `protobuf:"varint,585,opt,name=tells_branches_apart,json=tellsBranchesApart,proto3" json:"tells_branches_apart,omitempty"`
+	// To raise the copies or the stripe is a raise, also where only a commit's own protection chooses them. Entries of format 3.10 and before lack this.
+	RaisesChosen  bool `protobuf:"varint,586,opt,name=raises_chosen,json=raisesChosen,proto3" json:"raises_chosen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -292,6 +296,20 @@ func (x *Entry) GetCountsDeletion() bool {
 func (x *Entry) GetHeedsFallbacks() bool {
 	if x != nil {
 		return x.HeedsFallbacks
+	}
+	return false
+}
+
+func (x *Entry) GetTellsBranchesApart() bool {
+	if x != nil {
+		return x.TellsBranchesApart
+	}
+	return false
+}
+
+func (x *Entry) GetRaisesChosen() bool {
+	if x != nil {
+		return x.RaisesChosen
 	}
 	return false
 }
@@ -1161,7 +1179,9 @@ type CommitTransaction struct {
 	// If it has to wait its turn, it is published only on a Vouch that follows its check. Entries of format 2.10 lack this.
 	AskAgain bool `protobuf:"varint,165,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// It names more than its gateway could have the stores read. It gets its turn only on a Vouch that they have.
-	Unread        bool `protobuf:"varint,166,opt,name=unread,proto3" json:"unread,omitempty"`
+	Unread bool `protobuf:"varint,166,opt,name=unread,proto3" json:"unread,omitempty"`
+	// As in the client's request.
+	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1236,6 +1256,13 @@ func (x *CommitTransaction) GetUnread() bool {
 		return x.Unread
 	}
 	return false
+}
+
+func (x *CommitTransaction) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
 }
 
 // Vouch brings the stores' answer to the question that a waiting commit has had since some entry. It does nothing if that is no longer open.
@@ -1348,7 +1375,9 @@ type Abort struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// A client asks for it, and the transaction is a spill. That ends only if the log is at work on it.
-	ByClient      bool `protobuf:"varint,90,opt,name=by_client,json=byClient,proto3" json:"by_client,omitempty"`
+	ByClient bool `protobuf:"varint,90,opt,name=by_client,json=byClient,proto3" json:"by_client,omitempty"`
+	// As in the client's request.
+	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1395,6 +1424,13 @@ func (x *Abort) GetByClient() bool {
 		return x.ByClient
 	}
 	return false
+}
+
+func (x *Abort) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
 }
 
 // Advance does a bounded share of the work that is due: jobs, the staged commit, expiry and cleanups.
@@ -2648,7 +2684,9 @@ type Query struct {
 	//	*Query_ListReferences
 	//	*Query_FindCall
 	//	*Query_CheckDate
-	Op            isQuery_Op `protobuf_oneof:"op"`
+	Op isQuery_Op `protobuf_oneof:"op"`
+	// Nodes that ListLost takes as down, since they are silent and there is no root to mark them.
+	Unmarked      []uint32 `protobuf:"varint,570,rep,packed,name=unmarked,proto3" json:"unmarked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2882,6 +2920,13 @@ func (x *Query) GetCheckDate() *CheckDate {
 		if x, ok := x.Op.(*Query_CheckDate); ok {
 			return x.CheckDate
 		}
+	}
+	return nil
+}
+
+func (x *Query) GetUnmarked() []uint32 {
+	if x != nil {
+		return x.Unmarked
 	}
 	return nil
 }
@@ -5722,7 +5767,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xda\x03\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xb3\x04\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5738,7 +5783,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12&\n" +
 	"\x0eshort_searches\x18\xb4\x03 \x01(\bR\rshortSearches\x12(\n" +
 	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\x12(\n" +
-	"\x0fheeds_fallbacks\x18\xe5\x03 \x01(\bR\x0eheedsFallbacks\"\x8a\f\n" +
+	"\x0fheeds_fallbacks\x18\xe5\x03 \x01(\bR\x0eheedsFallbacks\x121\n" +
+	"\x14tells_branches_apart\x18\xc9\x04 \x01(\bR\x12tellsBranchesApart\x12$\n" +
+	"\rraises_chosen\x18\xca\x04 \x01(\bR\fraisesChosen\"\x8a\f\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5815,7 +5862,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\x12\x17\n" +
 	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\x12(\n" +
 	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
-	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\"\xf3\x01\n" +
+	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\"\x91\x02\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -5823,17 +5870,19 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"onConflict\x121\n" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1c\n" +
 	"\task_again\x18\xa5\x01 \x01(\bR\baskAgain\x12\x17\n" +
-	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\"q\n" +
+	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\x12\x1c\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"q\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1f\n" +
 	"\vasked_index\x18\x02 \x01(\x04R\n" +
 	"askedIndex\x121\n" +
 	"\vunconfirmed\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\")\n" +
 	"\x05Renew\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"F\n" +
+	"\vtransaction\x18\x01 \x01(\tR\vtransaction\"d\n" +
 	"\x05Abort\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
-	"\tby_client\x18Z \x01(\bR\bbyClient\"\t\n" +
+	"\tby_client\x18Z \x01(\bR\bbyClient\x12\x1c\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\t\n" +
 	"\aAdvance\"X\n" +
 	"\x04Swap\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12'\n" +
@@ -5919,7 +5968,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe8\t\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\x85\n" +
+	"\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -5945,7 +5995,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferences\x129\n" +
 	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCall\x12<\n" +
 	"\n" +
-	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDateB\x04\n" +
+	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDate\x12\x1b\n" +
+	"\bunmarked\x18\xba\x04 \x03(\rR\bunmarkedB\x04\n" +
 	"\x02op\"$\n" +
 	"\tCheckDate\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"v\n" +

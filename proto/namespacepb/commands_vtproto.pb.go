@@ -40,6 +40,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.ShortSearches = m.ShortSearches
 	r.CountsDeletion = m.CountsDeletion
 	r.HeedsFallbacks = m.HeedsFallbacks
+	r.TellsBranchesApart = m.TellsBranchesApart
+	r.RaisesChosen = m.RaisesChosen
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -471,6 +473,7 @@ func (m *CommitTransaction) CloneVT() *CommitTransaction {
 	r.OnConflict = m.OnConflict
 	r.AskAgain = m.AskAgain
 	r.Unread = m.Unread
+	r.BranchId = m.BranchId
 	if rhs := m.Options; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.CommitOptions }); ok {
 			r.Options = vtpb.CloneVT()
@@ -545,6 +548,7 @@ func (m *Abort) CloneVT() *Abort {
 	r := new(Abort)
 	r.Transaction = m.Transaction
 	r.ByClient = m.ByClient
+	r.BranchId = m.BranchId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1062,6 +1066,11 @@ func (m *Query) CloneVT() *Query {
 	r.Ref = m.Ref
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isQuery_Op }).CloneVT()
+	}
+	if rhs := m.Unmarked; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Unmarked = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2409,6 +2418,30 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RaisesChosen {
+		i--
+		if m.RaisesChosen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.TellsBranchesApart {
+		i--
+		if m.TellsBranchesApart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HeedsFallbacks {
 		i--
 		if m.HeedsFallbacks {
@@ -3597,6 +3630,13 @@ func (m *CommitTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Unread {
 		i--
 		if m.Unread {
@@ -3818,6 +3858,13 @@ func (m *Abort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ByClient {
 		i--
@@ -5180,6 +5227,28 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.Unmarked) > 0 {
+		var pksize2 int
+		for _, num := range m.Unmarked {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Unmarked {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.Ref) > 0 {
 		i -= len(m.Ref)
@@ -8747,6 +8816,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.HeedsFallbacks {
 		n += 3
 	}
+	if m.TellsBranchesApart {
+		n += 3
+	}
+	if m.RaisesChosen {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9301,6 +9376,9 @@ func (m *CommitTransaction) SizeVT() (n int) {
 	if m.Unread {
 		n += 3
 	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9357,6 +9435,9 @@ func (m *Abort) SizeVT() (n int) {
 	}
 	if m.ByClient {
 		n += 3
+	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9864,6 +9945,13 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Op.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if len(m.Unmarked) > 0 {
+		l = 0
+		for _, e := range m.Unmarked {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11662,6 +11750,46 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeedsFallbacks = bool(v != 0)
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TellsBranchesApart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TellsBranchesApart = bool(v != 0)
+		case 586:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisesChosen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisesChosen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14159,6 +14287,25 @@ func (m *CommitTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unread = bool(v != 0)
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14478,6 +14625,25 @@ func (m *Abort) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByClient = bool(v != 0)
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18153,6 +18319,82 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Query_CheckDate{CheckDate: v}
 			}
 			iNdEx = postIndex
+		case 570:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Unmarked = append(m.Unmarked, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Unmarked) == 0 {
+					m.Unmarked = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Unmarked = append(m.Unmarked, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

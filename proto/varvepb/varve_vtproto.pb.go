@@ -121,6 +121,10 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.Replayed = m.Replayed
 	r.LoggedMs = m.LoggedMs
 	r.Transaction = m.Transaction
+	if rhs := m.BranchId; rhs != nil {
+		tmpVal := *rhs
+		r.BranchId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -172,6 +176,7 @@ func (m *ListLostRequest) CloneVT() *ListLostRequest {
 	}
 	r := new(ListLostRequest)
 	r.Namespace = m.Namespace
+	r.Uneven = m.Uneven
 	if rhs := m.From; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -227,6 +232,13 @@ func (m *LostFile) CloneVT() *LostFile {
 	r.UntilVersion = m.UntilVersion
 	r.MayReturn = m.MayReturn
 	r.Branch = m.Branch
+	if rhs := m.Blocks; rhs != nil {
+		tmpContainer := make([]*Block, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Blocks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1948,6 +1960,7 @@ func (m *CommitTransactionRequest) CloneVT() *CommitTransactionRequest {
 	r.Transaction = m.Transaction
 	r.Options = m.Options.CloneVT()
 	r.OnConflict = m.OnConflict
+	r.BranchId = m.BranchId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1967,6 +1980,7 @@ func (m *TransactionRequest) CloneVT() *TransactionRequest {
 	r.Namespace = m.Namespace
 	r.Transaction = m.Transaction
 	r.RequestId = m.RequestId.CloneVT()
+	r.BranchId = m.BranchId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2049,6 +2063,10 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.IdleMs = m.IdleMs
 	r.BeganUnixMs = m.BeganUnixMs
 	r.Author = m.Author
+	if rhs := m.BranchId; rhs != nil {
+		tmpVal := *rhs
+		r.BranchId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2411,6 +2429,13 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BranchId != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Transaction) > 0 {
 		i -= len(m.Transaction)
 		copy(dAtA[i:], m.Transaction)
@@ -2554,6 +2579,18 @@ func (m *ListLostRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Uneven {
+		i--
+		if m.Uneven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.From) > 0 {
 		i -= len(m.From)
 		copy(dAtA[i:], m.From)
@@ -2652,6 +2689,20 @@ func (m *LostFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Blocks) > 0 {
+		for iNdEx := len(m.Blocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Blocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x24
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.Branch) > 0 {
 		i -= len(m.Branch)
@@ -7212,6 +7263,13 @@ func (m *CommitTransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.OnConflict) > 0 {
 		i -= len(m.OnConflict)
 		copy(dAtA[i:], m.OnConflict)
@@ -7275,6 +7333,13 @@ func (m *TransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BranchId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.RequestId != nil {
 		size, err := m.RequestId.MarshalToSizedBufferVT(dAtA[:i])
@@ -7460,6 +7525,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BranchId != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BranchId))
+		i--
+		dAtA[i] = 0x24
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.Author) > 0 {
 		i -= len(m.Author)
@@ -7785,6 +7857,9 @@ func (m *Outcome) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BranchId != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BranchId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7829,6 +7904,9 @@ func (m *ListLostRequest) SizeVT() (n int) {
 	l = len(m.From)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Uneven {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7879,6 +7957,12 @@ func (m *LostFile) SizeVT() (n int) {
 	l = len(m.Branch)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Blocks) > 0 {
+		for _, e := range m.Blocks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9721,6 +9805,9 @@ func (m *CommitTransactionRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9742,6 +9829,9 @@ func (m *TransactionRequest) SizeVT() (n int) {
 	if m.RequestId != nil {
 		l = m.RequestId.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BranchId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9825,6 +9915,9 @@ func (m *Transaction) SizeVT() (n int) {
 	l = len(m.Author)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BranchId != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BranchId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10640,6 +10733,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Transaction = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BranchId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10911,6 +11024,26 @@ func (m *ListLostRequest) UnmarshalVT(dAtA []byte) error {
 				m.From = []byte{}
 			}
 			iNdEx = postIndex
+		case 588:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uneven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uneven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11221,6 +11354,40 @@ func (m *LostFile) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Branch = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 588:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Blocks = append(m.Blocks, &Block{})
+			if err := m.Blocks[len(m.Blocks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -22867,6 +23034,25 @@ func (m *CommitTransactionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OnConflict = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23018,6 +23204,25 @@ func (m *TransactionRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			m.BranchId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BranchId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23518,6 +23723,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Author = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 585:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BranchId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
