@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ const (
 	firstMeta = lastNode + 1
 	metas     = 3
 	// A node's packs are found by the rows of their layouts.
-	tableLayouts, tablePacks = "L", "p"
+	tableLayouts, tablePacks, tableStores = "L", "p", "n"
 	// Replicas compare with this period only when an answer has differed, and with 0 never.
 	onlyIfUrged = 1_000_000 * time.Hour
 )
@@ -49,6 +50,17 @@ func newOddRig(t *testing.T, compareEvery time.Duration) *oddRig {
 }
 
 func newOddRigWithout(t *testing.T, compareEvery time.Duration, table string) *oddRig {
+	return newSpoiledRig(t, compareEvery, func(rows *tables.Reader, batch *tables.Batch) {
+		cursor := rows.ScanPrefix([]byte(table))
+		defer cursor.Close()
+		if !cursor.Valid() {
+			t.Fatal("the replica has no such row to lose")
+		}
+		batch.Delete(bytes.Clone(cursor.Key()))
+	})
+}
+
+func newSpoiledRig(t *testing.T, compareEvery time.Duration, spoil func(*tables.Reader, *tables.Batch)) *oddRig {
 	r := &oddRig{compareEvery: compareEvery, disks: map[uint32]vfs.FS{}, servers: map[uint32]*meta.Server{}}
 	newRigWith(t, metas-1, func(inner *rig) {
 		r.rig, r.servers[headNode] = inner, inner.server
@@ -64,7 +76,7 @@ func newOddRigWithout(t *testing.T, compareEvery time.Duration, table string) *o
 	r.awaitSameEntry()
 	r.mesh.Stop(r.odd)
 	must(t, r.servers[r.odd].Close())
-	r.dropRow(r.disks[r.odd], table)
+	r.editRows(r.disks[r.odd], spoil)
 	r.mesh.Restart(r.odd, 1)
 	r.startServer(r.odd)
 	r.letOddLead()
@@ -93,16 +105,11 @@ func (r *oddRig) startServer(id uint32) {
 	Serve(net, server, func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} })
 }
 
-func (r *oddRig) dropRow(disk vfs.FS, table string) {
+func (r *oddRig) editRows(disk vfs.FS, edit func(*tables.Reader, *tables.Batch)) {
 	db, err := tables.Open(tables.Options{FS: disk, Dir: "meta/tables", Parts: namespace.Parts()})
 	must(r.t, err)
 	rows, batch := db.View(r.ns.Id), db.Batch(r.ns.Id)
-	cursor := rows.ScanPrefix([]byte(table))
-	if !cursor.Valid() {
-		r.t.Fatal("the replica has no such row to lose")
-	}
-	batch.Delete(bytes.Clone(cursor.Key()))
-	cursor.Close()
+	edit(rows, batch)
 	rows.Close()
 	must(r.t, batch.Commit())
 	batch.Close()
@@ -211,15 +218,105 @@ func TestAPackThatTheLeadersRowsLackIsMended(t *testing.T) {
 	})
 }
 
-// What a commit asks the stores about, like what an inventory check does, comes from the leader's rows alone.
 func TestACommitsStoresAreAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
-	r := newOddRigWithout(t, 0, tablePacks)
-	var listed int
-	r.eventually("the odd replica answers", func() bool {
-		r.letOddLead()
-		answer, node, err := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: &pb.ListReferences{Of: pb.ListReferences_OF_ALL}}})
-		listed = len(answer.GetReferences().GetPacks())
-		return err == nil && node == r.odd
+	r := newOddRigWithout(t, onlyIfUrged, tablePacks)
+	r.eventually("the pack is listed", func() bool {
+		answer, _, _ := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: &pb.ListReferences{Of: pb.ListReferences_OF_ALL}}})
+		return len(answer.GetReferences().GetPacks()) == 1
 	})
-	knownbug.Expect(t, "wrong-rows", listed == 0, "the packs that a commit must confirm leave out one that two replicas have")
+}
+
+func (r *oddRig) endLeases() {
+	r.eventually("no lease is open", func() bool {
+		rows, err := r.server.Host().View(r.ns.Id)
+		must(r.t, err)
+		leases := namespace.OpenLeases(rows)
+		rows.Close()
+		for _, lease := range leases {
+			_, _ = r.meta.Propose(r.t.Context(), r.ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease.Id}}}, new(meta.Doubt))
+		}
+		return len(leases) == 0
+	})
+}
+
+func TestACrashedStoreIsAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
+	r := newOddRigWithout(t, onlyIfUrged, tablePacks)
+	r.lose(r.pack, 0)
+	r.endLeases()
+	r.startRepair()
+	locate := &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}}
+	r.eventually("the shard is rebuilt", func() bool {
+		// After an objection that came too late, it takes another crash to make the leader check again.
+		for _, led := range r.servers[r.odd].Led() {
+			if led.CrashIndex == 0 && led.NodesEpoch >= r.maps.Map().FatesEpoch() {
+				r.update(r.pack.Shards[0].Node, &clusterpb.UpdateNode{Crashed: true})
+			}
+		}
+		answer, err := r.servers[headNode].Ask(r.ns.Id, locate)
+		return err == nil && slices.ContainsFunc(answer.Located.Places[0].Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil })
+	})
+}
+
+func TestAStopIsNotJudgedBySettingsThatOnlyTheLeaderHas(t *testing.T) {
+	r := newSpoiledRig(t, onlyIfUrged, func(rows *tables.Reader, batch *tables.Batch) {
+		header := &pb.Header{}
+		rows.Get([]byte("a"), header)
+		header.Settings.Copies.Parity = 1
+		batch.Put([]byte("a"), header)
+	})
+	r.eventually("the settings are the voters'", func() bool {
+		settings, _ := r.settings(t.Context(), r.ns)
+		return settings.GetCopies().GetParity() == 2
+	})
+}
+
+func TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsWrittenOff(t *testing.T) {
+	r := newSpoiledRig(t, onlyIfUrged, func(rows *tables.Reader, batch *tables.Batch) {
+		cursor := rows.ScanPrefix([]byte(tableStores))
+		defer cursor.Close()
+		for ; cursor.Valid(); cursor.Next() {
+			store := &pb.Store{}
+			cursor.Read(store)
+			store.Layouts = 0
+			batch.Put(bytes.Clone(cursor.Key()), store)
+		}
+	})
+	r.endLeases()
+	r.awaitSameEntry()
+	r.startRepair()
+	gone, locate := r.pack.Shards[0].Node, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}}
+	r.markDown(gone)
+	r.update(gone, &clusterpb.UpdateNode{WrittenOff: new(true)})
+	r.eventually("the shard is rebuilt", func() bool {
+		// If the other replicas were busy, it takes more news of the store to have them asked again.
+		for _, led := range r.servers[r.odd].Led() {
+			if led.Group == r.ns.Id {
+				r.update(gone, &clusterpb.UpdateNode{Crashed: true})
+			}
+		}
+		answer, err := r.server.Ask(r.ns.Id, locate)
+		return err == nil && !slices.ContainsFunc(answer.Located.Places[0].Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Node == gone })
+	})
+}
+
+// The rows of the stores say which nodes' news an idle namespace is woken for.
+func TestAnIdleLeaderWhoseRowsHaveNothingOnAStoreHearsOfItsCrash(t *testing.T) {
+	r := newRig(t)
+	pack := r.publish("cited")
+	crashed := meta.StoreOf(r.maps.Map().Node(pack.Shards[0].Node))
+	crashed.Crashes++
+	db, err := tables.Open(tables.Options{FS: vfs.NewMem(), Dir: "tables", Parts: namespace.Parts()})
+	must(t, err)
+	defer db.Close()
+	rows, err := r.server.Host().View(r.ns.Id)
+	must(t, err)
+	defer rows.Close()
+	header, batch := &pb.Header{}, db.Batch(r.ns.Id)
+	defer batch.Close()
+	if !rows.Get([]byte("a"), header) || !namespace.Concerns(rows, []*pb.Store{crashed}) {
+		t.Fatal("the right rows would not hear of it")
+	}
+	batch.Put([]byte("a"), header)
+	batch.Put(binary.BigEndian.AppendUint64([]byte(tableStores), uint64(crashed.Node)), meta.StoreOf(r.maps.Map().Node(crashed.Node)))
+	knownbug.Expect(t, "wrong-rows", !namespace.Concerns(&batch.Reader, []*pb.Store{crashed}), "one replica's rows decide that a store's crash is no news to its namespace")
 }
