@@ -25,6 +25,9 @@ On a branch or in a transaction `fs.cat` of a list takes three requests a file, 
 | A recursive `fs.cp` left out a file that was renamed meanwhile, and `cat(on_error="omit")` one that was rewritten. | fsspec swallows those errors, and the last look is not repeated. | A file that was seen and then cannot be read makes the whole call a conflict. |
 | A read of one file was refused although it has nothing to agree with. | It was held to its first look. | It no longer is. `cat` and `cat_ranges` also try four times. |
 | `fs.get` of a folder was refused when a file was only added. | Later looks made the listing one to repeat. | What a listing has answered counts as no further look. |
+| A recursive `get` or `cp` succeeded with no files, and `ls` showed none, if the folder was published during the call. | The listing found nothing, and a later look found a folder. | For that call an empty listing means no folder. |
+| `cat` of a generator said that its files were missing. | Its second try found the generator used up. | It is made a list first. |
 
-The tests are `test_a_copy_of_a_branch_leaves_out_no_file_that_is_renamed_meanwhile` and `test_a_read_of_a_branch_is_not_refused_or_cut_short_for_nothing`.
+A second tester found the last two, whose tests are `test_a_folder_that_is_published_during_a_read_is_absent_or_whole` and `test_a_read_that_is_made_again_has_all_of_an_iterators_paths`.
+The other tests are `test_a_copy_of_a_branch_leaves_out_no_file_that_is_renamed_meanwhile` and `test_a_read_of_a_branch_is_not_refused_or_cut_short_for_nothing`.
 That tester measured `cat` of a list on a branch at 3 to 4.5 times as long as before the fix, and of a pattern at twice, on a shared machine.

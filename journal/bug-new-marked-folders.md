@@ -6,9 +6,11 @@ Found by: an independent tester of the clients.
 
 **Cause.** A listing leaves out its own folder's marker, and fsspec took an empty listing for no folder. A diff leaves out all markers.
 
-**Fix.** A listing says whether its folder is marked, and fsspec asks that. `fs.ls` of such a folder is empty, and a recursive `rm` removes it. `revert` says what is so: that no file changed, and that it does not revert markers.
-It still cannot bring one back, since only the S3 door writes them; the limits say so.
+**Fix.** `revert` says what is so: that no file changed, and that it does not revert markers. It still cannot bring one back, since only the S3 door writes them; the limits say so.
 
-**Tests.** `python/tests/test_markers.py`.
+**Still open, after a fix that was undone.** A listing said whether its folder was marked, and fsspec took that for a folder. A tester of the fix showed that `rm` then spared a file of that name, that `mv` of such a folder succeeded and did nothing, and that it still existed after `rm` of a list or a pattern.
+Those were worse than the bug. To mend them, native writes would have to move and delete single markers, which was not tried.
 
-**Cost.** `ListResponse` has a field `marked`.
+**Tests.** `python/tests/test_markers.py`, and the expected failure `TestAFolderThatIsListedExists`.
+
+**Cost.** None.

@@ -4569,9 +4569,7 @@ type ListResponse struct {
 	// Empty on the last page.
 	Next []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	// The ref names a branch, whose files may change between two reads. `at` is then its base.
-	Branch bool `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
-	// The prefix is a folder that an S3 tool has marked, so it exists even without files. Only the first page says so.
-	Marked        bool `protobuf:"varint,555,opt,name=marked,proto3" json:"marked,omitempty"`
+	Branch        bool `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4630,13 +4628,6 @@ func (x *ListResponse) GetNext() []byte {
 func (x *ListResponse) GetBranch() bool {
 	if x != nil {
 		return x.Branch
-	}
-	return false
-}
-
-func (x *ListResponse) GetMarked() bool {
-	if x != nil {
-		return x.Marked
 	}
 	return false
 }
@@ -6611,13 +6602,12 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06blocks\x18\a \x01(\bR\x06blocks\x12\x1a\n" +
-	"\bmetadata\x18\b \x01(\bR\bmetadata\"\x89\x01\n" +
+	"\bmetadata\x18\b \x01(\bR\bmetadata\"p\n" +
 	"\fListResponse\x12$\n" +
 	"\x05files\x18\x01 \x03(\v2\x0e.varve.v1.FileR\x05files\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x16\n" +
-	"\x06branch\x18\x04 \x01(\bR\x06branch\x12\x17\n" +
-	"\x06marked\x18\xab\x04 \x01(\bR\x06marked\"\x8f\x01\n" +
+	"\x06branch\x18\x04 \x01(\bR\x06branch\"\x8f\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x12\n" +

@@ -1611,7 +1611,6 @@ func (m *ListResponse) CloneVT() *ListResponse {
 	r := new(ListResponse)
 	r.At = m.At
 	r.Branch = m.Branch
-	r.Marked = m.Marked
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*File, len(rhs))
 		for k, v := range rhs {
@@ -6321,18 +6320,6 @@ func (m *ListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Marked {
-		i--
-		if m.Marked {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x22
-		i--
-		dAtA[i] = 0xd8
-	}
 	if m.Branch {
 		i--
 		if m.Branch {
@@ -9422,9 +9409,6 @@ func (m *ListResponse) SizeVT() (n int) {
 	}
 	if m.Branch {
 		n += 2
-	}
-	if m.Marked {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20495,26 +20479,6 @@ func (m *ListResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Branch = bool(v != 0)
-		case 555:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Marked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Marked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -101,6 +101,27 @@ def test_a_download_from_a_branch_does_not_mix_two_files(client, ns, tmp_path, m
         assert ((tmp_path / "a").read_bytes(), (tmp_path / "a").stat().st_mode & 0o100) == (b"new", int(after, 8) & 0o100)
 
 
+@pytest.mark.parametrize(("before", "after"), [("100644", "100755"), ("120777", "100644"), ("100644", "120777")])
+def test_a_download_of_one_file_from_a_branch_does_not_mix_two_files(client, ns, tmp_path, monkeypatch, before, after):
+    """The second takes the place of the first once that has been listed."""
+    client.create_branch(ns, "fix")
+    client.publish(f"{ns}@fix", [Put("a", b"old", metadata={"mode": before})])
+    download = varve.client.download
+
+    def overtaken(*arguments):
+        client.publish(f"{ns}@fix", [Put("a", b"new", metadata={"mode": after})])
+        download(*arguments)
+
+    monkeypatch.setattr(varve.client, "download", overtaken)
+    if "120777" in (before, after):
+        with pytest.raises(varve.Conflict):
+            client.download(f"{ns}@fix/a", tmp_path)
+        assert not list(tmp_path.iterdir())
+    else:
+        client.download(f"{ns}@fix/a", tmp_path)
+        assert ((tmp_path / "a").read_bytes(), (tmp_path / "a").stat().st_mode & 0o100) == (b"new", 0o100)
+
+
 def test_a_copy_out_of_a_branch_does_not_mix_two_files(client, ns, monkeypatch):
     client.create_branch(ns, "fix")
     client.publish(f"{ns}@fix", [Put("a", b"old", metadata={"holds": "old"})])

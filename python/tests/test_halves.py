@@ -146,6 +146,7 @@ def test_no_read_gives_half_of_a_write_to_a_branch(client, ns, fs, tmp_path, mon
     work = client.create_branch(ns, "work") if kind == "branch" else client.transaction(ns)
     at, exchange = f"{ns}@{work.ref}", fs.client._session.transport.exchange
     monkeypatch.setattr(fs, "_workers", 1)
+    size = 8 if read == "cat_ranges" else 16
 
     def attempt(before_request, paths):
         """Returns the bytes that were read, and whether the write came."""
@@ -164,11 +165,11 @@ def test_no_read_gives_half_of_a_write_to_a_branch(client, ns, fs, tmp_path, mon
 
     for before_request in itertools.count():
         got, came = attempt(before_request, ["elsewhere"])
-        assert got in (b"o" * 8, b"o" * 16)
+        assert got == b"o" * size
         if not came:
             break
         with contextlib.suppress(varve.Conflict):
-            assert len(set(attempt(before_request, ["d/a", "d/z"])[0])) == 1
+            assert attempt(before_request, ["d/a", "d/z"])[0] in (b"o" * size, b"n" * size)
 
 
 def test_a_forked_child_does_not_end_its_parents_pin(client):
@@ -218,7 +219,7 @@ def overtake_each(fs, monkeypatch, write, read):
         monkeypatch.setattr(fs.client._session.transport, "exchange", meddled)
         try:
             yield read()
-        except (varve.Conflict, varve.NoSuchFile) as refusal:
+        except (varve.Conflict, FileNotFoundError) as refusal:
             yield refusal
         if next(requests) <= before_request:
             return
@@ -279,8 +280,10 @@ def test_a_file_is_read_from_where_it_stood_for_each_put(client, ns):
             yield Put(path, buffer)
 
     client.publish(ns, parts(io.BytesIO(b"headbody")))
-    with pytest.raises(varve.Invalid, match="changed"):
-        client.publish(ns, reusing(io.BytesIO()))
+    with tempfile.SpooledTemporaryFile() as spooled:
+        for buffer in io.BytesIO(), io.BufferedRandom(io.BytesIO()), spooled:
+            with pytest.raises(varve.Invalid, match="changed"):
+                client.publish(ns, reusing(buffer))
     assert contents(client, ns) == {"whole": b"headbody", "body": b"body"}
 
 
@@ -298,3 +301,45 @@ def test_a_write_in_parts_notices_that_its_branch_was_made_anew(client, ns):
         patch.setattr(varve.transfers, "Publish", after_a_reset)
         client.publish(f"{ns}@work", puts)
     client.publish(f"{ns}@work", puts)
+
+
+@pytest.mark.parametrize("read", ["ls", "get", "cp"])
+def test_a_folder_that_is_published_during_a_read_is_absent_or_whole(client, ns, fs, tmp_path, monkeypatch, read):
+    work, places = client.create_branch(ns, "work"), itertools.count()
+
+    def count():
+        work.publish([Delete("d/", recursive=True, missing_ok=True), Put("other", b"")])
+        if read == "ls":
+            return sum(entry["type"] == "file" for entry in fs.ls(f"{ns}@work/d"))
+        if read == "get":
+            fs.get(f"{ns}@work/d", str(local := tmp_path / str(next(places))), recursive=True)
+            return len(list(local.iterdir()))
+        fs.cp(f"{ns}@work/d", to := f"{ns}/{next(places)}", recursive=True)
+        return len(list(client.ls(to + "/")))
+
+    got = overtake_each(fs, monkeypatch, lambda: work.publish([Put("d/a", b"1"), Put("d/b", b"2")]), count)
+    assert {files for files in got if isinstance(files, int)} == {2}
+
+
+def test_a_read_that_is_made_again_has_all_of_an_iterators_paths(client, ns, fs, monkeypatch):
+    work = client.create_branch(ns, "work")
+    work.publish([Put("a", b"1"), Put("b", b"2")])
+    got = overtake_each(fs, monkeypatch, lambda: work.put("a", b"3"), lambda: fs.cat(work.url(path) for path in "ab"))
+    assert all(isinstance(files, dict) and len(files) == 2 for files in got)
+
+
+def test_a_stream_that_goes_on_gives_each_put_its_own_part(client, ns):
+    class Parts(io.RawIOBase):
+        rest = b""
+
+        def read(self, _=-1):
+            part, self.rest = self.rest, b""
+            return part
+
+    def puts(stream):
+        for path in "ab":
+            stream.rest = path.encode()
+            yield Put(path, stream)
+
+    client.publish(ns, puts(Parts()))
+    assert contents(client, ns) == {"a": b"a", "b": b"b"}

@@ -22,14 +22,14 @@ def through_s3(client, method, path):
         assert connection.getresponse().status in (200, 204)
 
 
-def test_a_folder_that_holds_only_its_marker_exists_until_it_is_removed(client, ns):
-    fs, folder = fsspec.filesystem("varve"), f"{ns}/empty"
-    through_s3(client, "PUT", folder + "/")
-    assert fs.ls(ns, detail=False) == [folder]
-    assert fs.exists(folder) and fs.isdir(folder) and not fs.exists(folder[:-1])
-    assert fs.ls(folder) == [] and fs.find(folder) == []
-    fs.rm(folder, recursive=True)
-    assert fs.ls(ns) == [] and not fs.exists(folder)
+def test_a_marker_does_not_stand_for_the_file_of_its_name(client, ns):
+    fs = fsspec.filesystem("varve")
+    through_s3(client, "PUT", f"{ns}/a/")
+    client.put(f"{ns}/a", b"1")
+    fs.rm(f"{ns}/a", recursive=True)
+    assert not fs.isfile(f"{ns}/a")
+    with pytest.raises(FileNotFoundError):
+        fs.mv(f"{ns}/a", f"{ns}/b", recursive=True)
 
 
 def test_revert_does_not_say_that_a_markers_deletion_changed_nothing(client, ns):

@@ -249,7 +249,6 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 			page.Next = []byte(path)
 			break
 		}
-		page.Marked = page.Marked || file != nil && isMarker(path) && path == prefix
 		if file == nil || isMarker(path) && (q.GetRecursive() || path == prefix) {
 			continue
 		}

@@ -94,10 +94,12 @@ def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
         )
         return item if isinstance(flat.obj, bytes) else _held(item)  # An array may be a mapped file.
     given = id(content)
-    if given not in opened and not _seekable(content):
+    if not _seekable(content):
         # A pipe can be read only once, and a retry needs it again.
         spool = spools.enter_context(tempfile.SpooledTemporaryFile(SPOOL_BYTES))  # noqa: SIM115
         shutil.copyfileobj(content, spool)
+        if spool.tell():
+            opened.pop(given, None)  # It has gone on to other contents. If it gives nothing more, those that it gave are meant.
         spool.seek(0)
         content = spool
     content, lock = opened.setdefault(given, (content, threading.Lock()))
@@ -106,7 +108,8 @@ def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
     content.seek(0, os.SEEK_END)
     seen = os.fstat(content.fileno()) if isinstance(getattr(content, "raw", content), io.FileIO) else None
     item = Item(put, max(content.tell() - start, 0), lambda at: _file_chunks(content, start + at, lock, seen))
-    item = _held(item) if seen or isinstance(content, mmap.mmap | io.BytesIO) else item
+    in_memory = isinstance(getattr(put.content, "raw", put.content), mmap.mmap | io.BytesIO | tempfile.SpooledTemporaryFile)
+    item = _held(item) if seen or in_memory else item
     content.seek(start)  # For its next path, unless the caller moves it.
     return item
 

@@ -237,13 +237,6 @@ class Client:
             if not start:
                 return
 
-    def _is_folder(self, at: Address) -> bool:
-        """A folder holds a file or another folder, or else the marker that S3's tools make."""
-        page = self._ask(at, "List", {"ref": at.ref, "prefix": at.path, "limit": 1}, self._same(at))
-        if page["files"] or page.get("marked"):
-            return True
-        return bool(page["next"]) and next(self.ls(at, page_size=1), None) is not None
-
     @contextmanager
     def pinned(self, address: Where) -> Iterator[str]:
         """Gives the address at the present version, and keeps that from expiring, for reads that must agree with each other."""

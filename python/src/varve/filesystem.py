@@ -64,6 +64,8 @@ class _Call:
     taken_from: set[str] = field(default_factory=set)
     #: What was listed at a fixed version, by name.
     seen: dict[str, dict[str, Any]] = field(default_factory=dict)
+    #: Where a listing has found nothing.
+    no_folder: set[Address] = field(default_factory=set)
 
 
 class VarveFileSystem(AbstractFileSystem):
@@ -97,7 +99,7 @@ class VarveFileSystem(AbstractFileSystem):
         if at.path:
             with suppress(NoSuchFile):
                 return {**describe(at, looks.stat(at)[0] if (looks := self._looks(at)) else self.client.stat(at)), "name": name}
-        if self._is_folder(at) or not at.path:
+        if self._holds_files(at) or not at.path:
             return folder(name)
         raise NoSuchFile(f"there is nothing at {at}")
 
@@ -115,7 +117,7 @@ class VarveFileSystem(AbstractFileSystem):
         name = self._strip_protocol(path)
         entries = self._list(name, False) if name else [folder(namespace) for namespace in self.client.namespaces()]
         if not entries and "/" in name:
-            entries = [entry for entry in [self.info(name)] if entry["type"] == "file"]  # A marked folder may be empty.
+            entries = [self._unlisted(name)]
         return entries if detail else [entry["name"] for entry in entries]
 
     def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **options: Any) -> Any:
@@ -128,7 +130,7 @@ class VarveFileSystem(AbstractFileSystem):
                 found[inner] = folder(inner)
         if not found:
             with suppress(NoSuchFile):
-                found[name] = self.info(name)
+                found[name] = self._unlisted(name)
         deepest = name.count("/") + (maxdepth or float("inf"))
         names = sorted(n for n, entry in found.items() if n.count("/") <= deepest and (withdirs or entry["type"] == "file"))
         return {n: found[n] for n in names} if detail else names
@@ -155,6 +157,7 @@ class VarveFileSystem(AbstractFileSystem):
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
         if isinstance(path, str) and not recursive and not has_magic(path):
             return self.cat_file(path, **options)
+        path = list(path) if isinstance(path, Iterator) else path  # It may be read again.
         return self._read_together(partial(super().cat, path, recursive, on_error, **options))
 
     def cat_ranges(self, *arguments: Any, **options: Any) -> Any:
@@ -260,7 +263,7 @@ class VarveFileSystem(AbstractFileSystem):
             return self.rm_file(path)
         with self._bulk() as call:
             if isinstance(path, str) and maxdepth is None and not has_magic(path):
-                found = self._is_folder(self._locate(path))
+                found = self._holds_files(self._locate(path))
                 # A key compares what a transaction asked for, so that must not depend on whether its job has run before.
                 if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
@@ -435,6 +438,8 @@ class VarveFileSystem(AbstractFileSystem):
         entries = [describe(Address.parse(name), file) for file in files]
         if self._call is not None:
             self._call.seen.update(_by_name(entries))
+            if not entries:
+                self._call.no_folder.add(at)
         return entries
 
     def _looks(self, at: Address) -> Looks | None:
@@ -451,8 +456,16 @@ class VarveFileSystem(AbstractFileSystem):
             call.taken_from.add(at.host)
         return changing
 
-    def _is_folder(self, at: Address) -> bool:
-        return self.client._is_folder(at.as_folder())
+    def _holds_files(self, at: Address) -> bool:
+        if self._call is not None and at.as_folder() in self._call.no_folder:
+            return False
+        return next(self.client.ls(at.as_folder(), page_size=1), None) is not None
+
+    def _unlisted(self, name: str) -> dict[str, Any]:
+        """For a name under which a listing has found nothing. A folder that has come since would pass for an empty one."""
+        if (entry := self.info(name))["type"] == "directory" and "/" in name:
+            raise NoSuchFile(f"there is no file at or under {name}")
+        return entry
 
     def _type(self, path: str) -> str | None:
         try:
