@@ -67,7 +67,9 @@ func (w panicWatch) Handle(ctx context.Context, record slog.Record) error {
 		record.Attrs(func(a slog.Attr) bool { text += " " + a.String(); return true })
 		// A panic is also how Raft reports that its log could not be read, which is right if the log was harmed.
 		unreadable := strings.Contains(text, "panic: read segment") || strings.Contains(text, "panic: the Raft log is damaged")
-		if strings.Contains(text, "panic: ") || strings.Contains(text, "panic serving") {
+		// A caller may quote that. The node whose replica it is says so too, and is judged by its own disk.
+		quoted := unreadable && strings.Contains(text, " cannot answer (this replica of group ")
+		if !quoted && strings.Contains(text, "panic: ") || strings.Contains(text, "panic serving") {
 			w.site.endings = append(w.site.endings, faults.Ending{Node: w.node, Panicked: true, UnreadableLog: unreadable, Why: text})
 		}
 	}
