@@ -108,7 +108,11 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListReferences:
 		q.answer.References = q.listReferences(op.ListReferences)
 	case *pb.Query_Describe:
-		q.answer.Description = q.describe()
+		if op.Describe.GetOnlySettings() {
+			q.answer.Description = &varvepb.Namespace{Settings: q.header.Settings}
+		} else {
+			q.answer.Description = q.describe()
+		}
 	case *pb.Query_ListSnapshots:
 		q.answer.Snapshots = listSnapshots(q.rows, op.ListSnapshots.GetFrom())
 	case *pb.Query_ListTransactions:
@@ -249,7 +253,6 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 			page.Next = []byte(path)
 			break
 		}
-		page.Marked = page.Marked || file != nil && isMarker(path) && path == prefix
 		if file == nil || isMarker(path) && (q.GetRecursive() || path == prefix) {
 			continue
 		}
