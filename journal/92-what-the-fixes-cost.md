@@ -52,3 +52,19 @@ The same again, 8a9f8f0 against 78023c6:
 All six runs did the 4,880 commits a second that were offered. The host was short of CPU during the first pair, which gives the top of each range, and the later build's run of that pair did not hold. The other five did.
 A commit takes 19% more CPU by the medians, and 9%, 20% and 16% more pair by pair. The likely reason is that [a second voter confirms every answer](bug-new-disputed-rows-are-read.md); the CPU was not divided among the fixes.
 Not measured: the highest load that holds, and heavy reading, of which every voter now does the work.
+
+## The last fixes of 4.10
+
+The same again, c2b5526 against 77c7914:
+
+| median (range) | before | after |
+| --- | --- | --- |
+| servers' CPU for a commit, µs | 2,304 (2,170 to 2,578) | 2,278 (2,274 to 2,459) |
+| messages for a commit | 7.4 | 7.6 |
+| small publish, p50, ms | 13.4 (12.5 to 14.1) | 12.9 (12.7 to 13.8) |
+| small publish, p99, ms | 37.4 (30.9 to 51.2) | 37.3 (36.4 to 42.0) |
+| copy, p50, ms | 27.1 (25.7 to 28.0) | 26.5 (26.3 to 28.0) |
+
+The host was short of CPU during the first three runs, and the very first did not hold. The other five did, and no median lies beyond the other build's range.
+A copy takes 27 ms in both, where it took 19 at 78023c6 on another day. The likely reason is [the first fix of late sources](bug-new-late-source.md), which came between; it was not measured apart.
+Not measured: S3's fences, changes of the root, and `status`, which the later fixes make dearer.
