@@ -25,7 +25,7 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	return g.createNamespace(ctx, r, nil)
 }
 
-func (g *Gateway) createNamespace(ctx context.Context, r *varvepb.CreateNamespaceRequest, call []byte) (*varvepb.Namespace, error) {
+func (g *Gateway) createNamespace(ctx context.Context, r *varvepb.CreateNamespaceRequest, call *clusterpb.BindCall) (*varvepb.Namespace, error) {
 	if err := names.CheckNamespace(r.Name); err != nil {
 		return nil, err
 	}
@@ -56,7 +56,8 @@ func (g *Gateway) createNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	before := g.maps.Map().Epoch()
-	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true, MarkOldSuccessors: true, Call: call}
+	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true, MarkOldSuccessors: true}
+	create.Call, create.SharedAttempt = call.GetCall(), call.GetSharedAttempt()
 	if _, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}); err != nil {
 		return nil, err
 	}

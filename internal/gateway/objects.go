@@ -74,16 +74,16 @@ func (g *Gateway) Fence(ctx context.Context, name string, turn *pb.Turn) (applie
 }
 
 // CreateBucket makes at most one namespace for a call, which may be nil.
-func (g *Gateway) CreateBucket(ctx context.Context, name string, call []byte) error {
+func (g *Gateway) CreateBucket(ctx context.Context, name string, call *clusterpb.BindCall) error {
 	_, err := g.createNamespace(ctx, &varvepb.CreateNamespaceRequest{Name: name}, call)
 	return err
 }
 
 // DeleteBucket deletes a namespace that has no files. All attempts at a call, which may be nil, mean the same one. The turn may be nil too.
-func (g *Gateway) DeleteBucket(ctx context.Context, name string, call []byte, turn *pb.Turn) error {
+func (g *Gateway) DeleteBucket(ctx context.Context, name string, call *clusterpb.BindCall, turn *pb.Turn) error {
 	r := &varvepb.DeleteNamespaceRequest{Name: name, IfEmpty: true}
 	if call != nil {
-		result, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_BindCall{BindCall: &clusterpb.BindCall{Call: call, Name: name}}})
+		result, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_BindCall{BindCall: call}})
 		if err != nil {
 			return ownFailure(err)
 		}
@@ -105,7 +105,7 @@ func KeptHeaders() []string {
 
 // objectWith is for a native put that has such headers. It takes no more than the S3 door would.
 func objectWith(path string, headers map[string]string) (*pb.Object, error) {
-	o := &pb.Object{}
+	o := &pb.Object{Native: true}
 	for _, name := range KeptHeaders() {
 		if value := headers[name]; value != "" && httpguts.ValidHeaderFieldValue(value) && utf8.ValidString(value) {
 			o.Headers = append(o.Headers, name, value)

@@ -1884,7 +1884,9 @@ type CreateNamespace struct {
 	// If this entry begins the archive, it first marks the successors that older entries did not. Unset only in older logs.
 	MarkOldSuccessors bool `protobuf:"varint,465,opt,name=mark_old_successors,json=markOldSuccessors,proto3" json:"mark_old_successors,omitempty"`
 	// The same in all attempts of one S3 call. Once one has made the namespace, or found its name taken, no other makes any.
-	Call          []byte `protobuf:"bytes,555,opt,name=call,proto3" json:"call,omitempty"`
+	Call []byte `protobuf:"bytes,555,opt,name=call,proto3" json:"call,omitempty"`
+	// As in BindCall.
+	SharedAttempt uint32 `protobuf:"varint,557,opt,name=shared_attempt,json=sharedAttempt,proto3" json:"shared_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1968,11 +1970,20 @@ func (x *CreateNamespace) GetCall() []byte {
 	return nil
 }
 
+func (x *CreateNamespace) GetSharedAttempt() uint32 {
+	if x != nil {
+		return x.SharedAttempt
+	}
+	return 0
+}
+
 // BindCall has all attempts of one S3 call mean the namespace that had the name when the first of them came, or else none.
 type BindCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The attempt's number, if it is from an SDK whose forked processes share their IDs.
+	SharedAttempt uint32 `protobuf:"varint,557,opt,name=shared_attempt,json=sharedAttempt,proto3" json:"shared_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2021,10 +2032,21 @@ func (x *BindCall) GetName() string {
 	return ""
 }
 
+func (x *BindCall) GetSharedAttempt() uint32 {
+	if x != nil {
+		return x.SharedAttempt
+	}
+	return 0
+}
+
 // BoundCall is the namespace that a call means, or 0.
 type BoundCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The highest shared_attempt so far.
+	Highest uint32 `protobuf:"varint,557,opt,name=highest,proto3" json:"highest,omitempty"`
+	// Set if a first attempt has come since, which may be a forked process's: what had the name then, or 0.
+	Next          *uint64 `protobuf:"fixed64,558,opt,name=next,proto3,oneof" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2062,6 +2084,20 @@ func (*BoundCall) Descriptor() ([]byte, []int) {
 func (x *BoundCall) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *BoundCall) GetHighest() uint32 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
+func (x *BoundCall) GetNext() uint64 {
+	if x != nil && x.Next != nil {
+		return *x.Next
 	}
 	return 0
 }
@@ -2379,7 +2415,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
 	"\x04home\x18\a \x01(\rR\x04home\x12\x1b\n" +
-	"\bremember\x18\x98\x04 \x01(\bR\bremember\"\xef\x01\n" +
+	"\bremember\x18\x98\x04 \x01(\bR\bremember\"\x97\x02\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -2387,12 +2423,17 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12&\n" +
 	"\x0emark_successor\x18\xcd\x01 \x01(\bR\rmarkSuccessor\x12/\n" +
 	"\x13mark_old_successors\x18\xd1\x03 \x01(\bR\x11markOldSuccessors\x12\x13\n" +
-	"\x04call\x18\xab\x04 \x01(\fR\x04call\"2\n" +
+	"\x04call\x18\xab\x04 \x01(\fR\x04call\x12&\n" +
+	"\x0eshared_attempt\x18\xad\x04 \x01(\rR\rsharedAttempt\"Z\n" +
 	"\bBindCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x1b\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
+	"\x0eshared_attempt\x18\xad\x04 \x01(\rR\rsharedAttempt\"Y\n" +
 	"\tBoundCall\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"t\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\ahighest\x18\xad\x04 \x01(\rR\ahighest\x12\x18\n" +
+	"\x04next\x18\xae\x04 \x01(\x06H\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next\"t\n" +
 	"\x0fDeleteNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\ttombstone\x18\x02 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\x12\x19\n" +
@@ -2518,6 +2559,7 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_BindCall)(nil),
 	}
 	file_clusterpb_cluster_proto_msgTypes[13].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -612,6 +612,7 @@ func (m *CreateNamespace) CloneVT() *CreateNamespace {
 	r.Replicas = m.Replicas
 	r.MarkSuccessor = m.MarkSuccessor
 	r.MarkOldSuccessors = m.MarkOldSuccessors
+	r.SharedAttempt = m.SharedAttempt
 	if rhs := m.Settings; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Settings }); ok {
 			r.Settings = vtpb.CloneVT()
@@ -641,6 +642,7 @@ func (m *BindCall) CloneVT() *BindCall {
 	}
 	r := new(BindCall)
 	r.Name = m.Name
+	r.SharedAttempt = m.SharedAttempt
 	if rhs := m.Call; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -663,6 +665,11 @@ func (m *BoundCall) CloneVT() *BoundCall {
 	}
 	r := new(BoundCall)
 	r.Id = m.Id
+	r.Highest = m.Highest
+	if rhs := m.Next; rhs != nil {
+		tmpVal := *rhs
+		r.Next = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2426,6 +2433,13 @@ func (m *CreateNamespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedAttempt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedAttempt))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Call) > 0 {
 		i -= len(m.Call)
 		copy(dAtA[i:], m.Call)
@@ -2532,6 +2546,13 @@ func (m *BindCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedAttempt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedAttempt))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
@@ -2578,6 +2599,21 @@ func (m *BoundCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Next != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.Next))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xf1
+	}
+	if m.Highest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Highest))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Id != 0 {
 		i -= 8
@@ -3429,6 +3465,9 @@ func (m *CreateNamespace) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SharedAttempt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedAttempt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3447,6 +3486,9 @@ func (m *BindCall) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SharedAttempt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SharedAttempt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3459,6 +3501,12 @@ func (m *BoundCall) SizeVT() (n int) {
 	_ = l
 	if m.Id != 0 {
 		n += 9
+	}
+	if m.Highest != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Highest))
+	}
+	if m.Next != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7687,6 +7735,25 @@ func (m *CreateNamespace) UnmarshalVT(dAtA []byte) error {
 				m.Call = []byte{}
 			}
 			iNdEx = postIndex
+		case 557:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedAttempt", wireType)
+			}
+			m.SharedAttempt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedAttempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7804,6 +7871,25 @@ func (m *BindCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 557:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedAttempt", wireType)
+			}
+			m.SharedAttempt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedAttempt |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7865,6 +7951,36 @@ func (m *BoundCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 557:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Highest", wireType)
+			}
+			m.Highest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Highest |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 558:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Next", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Next = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1868,7 +1868,7 @@ type Change struct {
 	Blocks []*blockpb.Block `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The log sets this itself, for a change that a spill keeps: what follows the lease in the key of its row.
 	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	// Set by the S3 door, whose paths may also be folder markers.
+	// Set by the S3 door, whose paths may also be folder markers, and for a native put with s3_headers.
 	Object *Object `protobuf:"bytes,13,opt,name=object,proto3" json:"object,omitempty"`
 	Reuse  Reuse   `protobuf:"varint,14,opt,name=reuse,proto3,enum=varve.namespace.Reuse" json:"reuse,omitempty"`
 	// A condition in a transaction, whose own writes have no version: the path has a file with this etag.

@@ -141,8 +141,10 @@ type Object struct {
 	// Names and values by turns, of headers such as Cache-Control.
 	Headers []string `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
 	// For a multipart object: its parts, and the upload that made it.
-	Parts         []*Part `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
-	Upload        string  `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
+	Parts  []*Part `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	Upload string  `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
+	// It did not come through the S3 door, and only holds the headers of a native put.
+	Native        bool `protobuf:"varint,557,opt,name=native,proto3" json:"native,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Object) GetUpload() string {
 		return x.Upload
 	}
 	return ""
+}
+
+func (x *Object) GetNative() bool {
+	if x != nil {
+		return x.Native
+	}
+	return false
 }
 
 type Part struct {
@@ -850,14 +859,15 @@ var File_namespacepb_objects_proto protoreflect.FileDescriptor
 
 const file_namespacepb_objects_proto_rawDesc = "" +
 	"\n" +
-	"\x19namespacepb/objects.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x13varvepb/varve.proto\"\xc6\x01\n" +
+	"\x19namespacepb/objects.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x13varvepb/varve.proto\"\xdf\x01\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12-\n" +
 	"\x12checksum_algorithm\x18\x02 \x01(\tR\x11checksumAlgorithm\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\tR\bchecksum\x12\x18\n" +
 	"\aheaders\x18\x04 \x03(\tR\aheaders\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.varve.namespace.PartR\x05parts\x12\x16\n" +
-	"\x06upload\x18\x06 \x01(\tR\x06upload\"6\n" +
+	"\x06upload\x18\x06 \x01(\tR\x06upload\x12\x17\n" +
+	"\x06native\x18\xad\x04 \x01(\bR\x06native\"6\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\tR\bchecksum\"\xcc\x01\n" +

@@ -30,6 +30,7 @@ func (m *Object) CloneVT() *Object {
 	r.ChecksumAlgorithm = m.ChecksumAlgorithm
 	r.Checksum = m.Checksum
 	r.Upload = m.Upload
+	r.Native = m.Native
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -275,6 +276,18 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Native {
+		i--
+		if m.Native {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.Upload) > 0 {
 		i -= len(m.Upload)
@@ -963,6 +976,9 @@ func (m *Object) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Native {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1427,6 +1443,26 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Upload = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 557:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Native", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Native = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

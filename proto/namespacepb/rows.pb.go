@@ -958,7 +958,7 @@ type File struct {
 	UnixMs   int64    `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The version since which the path has always had a file.
 	Created uint64 `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
-	// Set if it came through the S3 door.
+	// Set if it came through the S3 door, or has that door's headers.
 	Object        *Object `protobuf:"bytes,15,opt,name=object,proto3" json:"object,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/test/harness"
 )
 
 func TestACopyByTheCommandLineKeepsAnObjectsHeaders(t *testing.T) {
@@ -26,4 +28,63 @@ func TestACopyByTheCommandLineKeepsAnObjectsHeaders(t *testing.T) {
 			t.Errorf("a put of %q with %q gave %v", path, headers, err)
 		}
 	}
+}
+
+func TestANativePutWithHeadersIsJudgedAsAnyOther(t *testing.T) {
+	t.Parallel()
+	inBuckets(t, map[string]func(user, *harness.Cluster){
+		"no-part": aNativePutIsNoPart, "keyed": aKeyComparesANativePutsHeaders, "door": aKeyPassesOverTheDoorsHeaders,
+	})
+}
+
+func encodedAs(encoding string) []client.Change {
+	return []client.Change{client.Put("00001", client.Bytes([]byte("1"))).WithS3Headers(map[string]string{"Content-Encoding": encoding})}
+}
+
+func aNativePutIsNoPart(u user, c *harness.Cluster) {
+	upload := u.ok("POST /no-part/a?uploads", nil).text("UploadId")
+	if _, err := c.Client().Publish(u.t.Context(), "no-part@"+upload, encodedAs("gzip"), client.PublishOptions{}); client.Code(err) != client.Invalid {
+		u.t.Errorf("a put into an upload gave %v", err)
+	}
+	if parts := u.ok("GET /no-part/a?uploadId="+upload, nil).all("PartNumber"); len(parts) > 0 {
+		u.t.Errorf("the upload has the parts %v", parts)
+	}
+}
+
+func aKeyComparesANativePutsHeaders(u user, c *harness.Cluster) {
+	ctx := u.t.Context()
+	for key, commit := range map[string]func(string, client.PublishOptions) (client.Outcome, error){
+		"at once": func(encoding string, options client.PublishOptions) (client.Outcome, error) {
+			return c.Client().Publish(ctx, "keyed", encodedAs(encoding), options)
+		},
+		"in a transaction": func(encoding string, options client.PublishOptions) (client.Outcome, error) {
+			txn, _ := begin(u, c, "keyed", 0)
+			for _, encoding := range []string{"replaced by " + txn.Ref, encoding} {
+				_, err := txn.Publish(ctx, encodedAs(encoding), client.PublishOptions{})
+				must(u.t, err)
+			}
+			return txn.Commit(ctx, options)
+		},
+	} {
+		first, err := commit("gzip", client.PublishOptions{Key: key})
+		must(u.t, err)
+		if again, err := commit("gzip", client.PublishOptions{Key: key}); err != nil || !again.Replayed || again.Version != first.Version {
+			u.t.Errorf("%s, a repeat gave %+v, %v", key, again, err)
+		}
+		if _, err := commit("br", client.PublishOptions{Key: key}); client.Code(err) != client.Invalid {
+			u.t.Errorf("%s, the key with other headers gave %v", key, err)
+		}
+	}
+}
+
+func aKeyPassesOverTheDoorsHeaders(u user, c *harness.Cluster) {
+	var outcome client.Outcome
+	for _, encoding := range []string{"gzip", "br"} {
+		txn, bucket := begin(u, c, "door", 0)
+		u.ok("PUT "+bucket+"/a", []byte("1"), "Content-Encoding", encoding)
+		var err error
+		outcome, err = txn.Commit(u.t.Context(), client.PublishOptions{Key: "key"})
+		must(u.t, err)
+	}
+	knownbug.Expect(u.t, "key-and-s3-headers", outcome.Replayed, "a key is replayed for a transaction whose S3 object has other headers")
 }

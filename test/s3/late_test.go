@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"strconv"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
@@ -15,7 +16,9 @@ func TestALateAttemptChangesNothingOnceItsCallHasBeenAnswered(t *testing.T) {
 		"absent": aDeleteThatFoundNothingDeletesNothingLater, "refused": aRefusedWriteIsNotAppliedLater, "parts": aRefusedCompletionIsNotAppliedLater,
 		"lost": aLostRefusalDoesNotBindTheNextAttempt, "doubt": aRetryThatCannotSpeakForItsCallSaysPerhaps,
 		"gone": aLateBucketCallTouchesNoOtherNamespace, "kept": aRefusedDeleteBucketErasesNothingLater, "heir": aLateWriteStaysOutOfASuccessor,
-		"again": aRetryGoesOnInASuccessor,
+		"again": aRetryGoesOnInASuccessor, "forks": forkedJobsMakeAndDeleteOneBucketInTurn, "forks-late": aLateAttemptIsNotTakenForAForks,
+		"copied": aProxysCopyGoesOnInASuccessor, "crowd": aLateWriteOutlastsTheListOfRetriedCalls, "resent": aResentDeleteBucketIsTakenForAForks,
+		"left": aLateCreationLeavesSomethingEmpty,
 	})
 }
 
@@ -181,4 +184,97 @@ func aRetryGoesOnInASuccessor(u user, _ *harness.Cluster) {
 	}
 	u.ok("PUT /again/a", nil, asAttempt("id", 2)...)
 	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /again/a", nil).status == http.StatusOK, "a write that was applied is applied again in its bucket's successor")
+}
+
+// asFork is an attempt by the SDK for C++, whose forked processes all have the same IDs.
+func asFork(attempt int) []string {
+	return asAttempt("id", attempt, "User-Agent", "aws-sdk-cpp/1.11.920")
+}
+
+func forkedJobsMakeAndDeleteOneBucketInTurn(u user, _ *harness.Cluster) {
+	call := func(line string) {
+		u.t.Helper()
+		if u.do(line, nil, asFork(1)...).code() == "InternalError" {
+			u.ok(line, nil, asFork(2)...)
+		}
+	}
+	for range 4 {
+		call("PUT /forks-scratch")
+		u.keepVersion("/forks-scratch")
+		call("DELETE /forks-scratch")
+		u.want("NoSuchBucket", "GET /forks-scratch", nil)
+	}
+}
+
+func aLateAttemptIsNotTakenForAForks(u user, _ *harness.Cluster) {
+	// The first of each is answered, and the others come late. A second 1 is libcurl's own copy.
+	for i, attempts := range [][]int{{1, 1}, {2, 1}, {3, 1, 2}, {3, 2, 1}, {2, 1, 3}} {
+		bucket := "/forks-late-" + strconv.Itoa(i)
+		late := func(method string) {
+			for _, attempt := range attempts[1:] {
+				u.want("InternalError", method+bucket, nil, asFork(attempt)...)
+			}
+		}
+		u.ok("PUT "+bucket, nil, asFork(attempts[0])...)
+		u.ok("DELETE "+bucket, nil, asFork(attempts[0])...)
+		late("PUT ")
+		u.want("NoSuchBucket", "GET "+bucket, nil)
+		u.ok("PUT "+bucket, nil)
+		kept := u.keepVersion(bucket)
+		late("DELETE ")
+		u.wantObject(kept, "kept")
+	}
+}
+
+func (u user) makeAgain(bucket string) {
+	u.ok("DELETE "+bucket, nil)
+	u.ok("PUT "+bucket, nil)
+}
+
+func aResentDeleteBucketIsTakenForAForks(u user, _ *harness.Cluster) {
+	u.ok("PUT /resent-twice", nil)
+	u.ok("DELETE /resent-twice", nil, asFork(1)...) // Its reply is lost, and libcurl sends it again.
+	u.ok("PUT /resent-twice", nil)
+	u.want("InternalError", "DELETE /resent-twice", nil, asFork(1)...)
+	u.ok("DELETE /resent-twice", nil, asFork(2)...)
+	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /resent-twice", nil).code() == "NoSuchBucket", "one DeleteBucket deletes its bucket's successor too")
+}
+
+func aProxysCopyGoesOnInASuccessor(u user, _ *harness.Cluster) {
+	u.ok("DELETE /copied/a", nil, asAttempt("id", 1)...)
+	u.makeAgain("/copied")
+	u.ok("PUT /copied/a", []byte("the successor's"))
+	u.ok("DELETE /copied/a", nil, asAttempt("id", 1)...)
+	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /copied/a", nil).code() == "NoSuchKey", "a late copy of a first attempt deletes an object of its bucket's successor")
+}
+
+func aLateWriteOutlastsTheListOfRetriedCalls(u user, _ *harness.Cluster) {
+	const calls = 513 // One more than a successor is told of.
+	for i := range calls {
+		u.ok("DELETE /crowd/a", nil, asAttempt(strconv.Itoa(i), 2)...)
+	}
+	u.makeAgain("/crowd")
+	u.ok("PUT /crowd/a", []byte("the successor's"))
+	passed := 0
+	for i := range calls {
+		if u.do("DELETE /crowd/a", nil, asAttempt(strconv.Itoa(i), 1)...).status == http.StatusNoContent {
+			passed++
+		}
+	}
+	if passed > 1 {
+		u.t.Errorf("%d late attempts passed", passed)
+	}
+	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /crowd/a", nil).code() == "NoSuchKey", "a late first attempt deletes an object of its bucket's successor")
+}
+
+func aLateCreationLeavesSomethingEmpty(u user, _ *harness.Cluster) {
+	upload := u.ok("POST /left/a?uploads", nil, asAttempt("id", 2)...).text("UploadId")
+	u.ok("DELETE /left/a?uploadId="+upload, nil)
+	late := u.ok("POST /left/a?uploads", nil, asAttempt("id", 1)...).text("UploadId")
+	knownbug.Expect(u.t, "s3-late-creation", u.ok("GET /left?uploads", nil).text("UploadId") == late, "a late CreateMultipartUpload leaves an upload")
+	u.ok("DELETE /left/a?uploadId="+late, nil)
+
+	u.ok("PUT /left-there", nil)
+	u.overtake(1, "", "PUT /left-there", nil, func() { u.ok("DELETE /left-there", nil) })
+	knownbug.Expect(u.t, "s3-late-creation", u.do("GET /left-there", nil).status == http.StatusOK, "a late copy of a CreateBucket brings a deleted bucket back")
 }

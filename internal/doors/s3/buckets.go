@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -79,7 +80,7 @@ func (r *request) createBucket() error {
 	} else if err != nil {
 		return err
 	}
-	switch err := r.gateway.CreateBucket(r.ctx, r.namespace, r.requestName()); {
+	switch err := r.gateway.CreateBucket(r.ctx, r.namespace, r.bucketCall()); {
 	case errs.Is(err, errs.Conflict) && r.checkBucket(r.location) != nil:
 		r.final = true
 		return refusal(http.StatusConflict, "BucketAlreadyExists", "%s", errs.From(err, "").Message)
@@ -96,7 +97,7 @@ func (r *request) deleteBucket() error {
 	if r.ref != "" {
 		return notImplemented("ending a transaction or a branch; use `varve txn` or `varve branch`")
 	}
-	err := r.gateway.DeleteBucket(r.ctx, r.namespace, r.requestName(), r.turn())
+	err := r.gateway.DeleteBucket(r.ctx, r.namespace, r.bucketCall(), r.turn())
 	r.final = errs.Is(err, errs.Conflict) || errs.Is(err, errs.NotFound)
 	switch {
 	case errs.Is(err, errs.Conflict):
@@ -105,6 +106,17 @@ func (r *request) deleteBucket() error {
 		return errWhoseCall()
 	}
 	return r.noContent(err)
+}
+
+// bucketCall is nil if the request has no ID.
+func (r *request) bucketCall() *clusterpb.BindCall {
+	call := &clusterpb.BindCall{Call: r.requestName(), Name: r.namespace}
+	if call.Call == nil {
+		return nil
+	} else if r.sharesIDs() {
+		call.SharedAttempt = r.turnNumber()
+	}
+	return call
 }
 
 // nameIsTaken is true too if that cannot be told.

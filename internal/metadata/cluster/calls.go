@@ -19,20 +19,34 @@ func callKey(span uint64, call []byte) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{callTable}, span), call...)
 }
 
-func findCall(batch *tables.Batch, index uint64, call []byte) (id uint64, found bool) {
+func findCall(batch *tables.Batch, index uint64, call []byte) (bound *clusterpb.BoundCall, found bool) {
 	bound, span := &clusterpb.BoundCall{}, index/callSpanEntries
 	found = batch.Get(callKey(span, call), bound) || span > 0 && batch.Get(callKey(span-1, call), bound)
-	return bound.Id, found
+	return bound, found
+}
+
+// beginsAnew reports whether an attempt is a forked process's, whose call has the name of an earlier one. Its first attempt looked
+// like a late one, and was told "perhaps". But nobody retries a late attempt, and the earlier call has used this number up.
+func beginsAnew(bound *clusterpb.BoundCall, sharedAttempt uint32) bool {
+	return bound.Next != nil && sharedAttempt == max(bound.Highest, 2)
 }
 
 func (m *Machine) bindCall(batch *tables.Batch, index uint64, bind *clusterpb.BindCall) uint64 {
-	id, found := findCall(batch, index, bind.Call)
-	if !found {
-		id = m.state.Namespace(bind.Name).GetId()
-		forgetCalls(batch, index)
-		batch.Put(callKey(index/callSpanEntries, bind.Call), &clusterpb.BoundCall{Id: id})
+	bound, found := findCall(batch, index, bind.Call)
+	switch present := m.state.Namespace(bind.Name).GetId(); {
+	case !found:
+		bound.Id = present
+	case bind.SharedAttempt == 0:
+		return bound.Id
+	case bind.SharedAttempt == 1:
+		bound.Next = &present
+	case beginsAnew(bound, bind.SharedAttempt):
+		bound.Id, bound.Next = *bound.Next, nil
 	}
-	return id
+	bound.Highest = max(bound.Highest, bind.SharedAttempt)
+	forgetCalls(batch, index)
+	batch.Put(callKey(index/callSpanEntries, bind.Call), bound)
+	return bound.Id
 }
 
 func forgetCalls(batch *tables.Batch, index uint64) {
@@ -46,12 +60,14 @@ func forgetCalls(batch *tables.Batch, index uint64) {
 
 // createOnce succeeds, and does nothing, if another attempt has made the namespace or found one.
 func (m *Machine) createOnce(batch *tables.Batch, index uint64, create *clusterpb.CreateNamespace) *errs.Error {
-	if _, found := findCall(batch, index, create.Call); found {
+	bind := &clusterpb.BindCall{Call: create.Call, Name: create.Name, SharedAttempt: create.SharedAttempt}
+	if bound, found := findCall(batch, index, create.Call); found && !beginsAnew(bound, create.SharedAttempt) {
+		m.bindCall(batch, index, bind)
 		return nil
 	}
 	err := m.createNamespace(batch, create)
 	if m.state.Namespace(create.Name) != nil {
-		m.bindCall(batch, index, &clusterpb.BindCall{Call: create.Call, Name: create.Name})
+		m.bindCall(batch, index, bind)
 	}
 	return err
 }

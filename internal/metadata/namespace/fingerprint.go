@@ -44,7 +44,8 @@ func addChanges(fingerprint []byte, changes []*pb.Change) []byte {
 // counts is the file that a path ends up with, and neither the order of the writes nor their number.
 func addFile(t *pb.Transaction, sign int, path string, file *pb.File) {
 	put := &varvepb.Change_Put{Put: &varvepb.Put{ContentType: file.ContentType, Metadata: metadataMap(file.Metadata)}}
-	t.Fingerprint = addDigest(t.Fingerprint, sign, digestOf(describeChange(&pb.Change{Change: &varvepb.Change{Path: path, Op: put}, Blocks: file.Blocks})))
+	change := &pb.Change{Change: &varvepb.Change{Path: path, Op: put}, Blocks: file.Blocks, Object: file.Object}
+	t.Fingerprint = addDigest(t.Fingerprint, sign, digestOf(describeChange(change)))
 }
 
 // addRemovals counts a long transaction's deletions and restores as they were asked for, since what they
@@ -86,6 +87,11 @@ func describeChange(c *pb.Change) []byte {
 		for _, name := range slices.Sorted(maps.Keys(put.Metadata)) {
 			if name != names.TimeKey {
 				add("metadata", name, put.Metadata[name])
+			}
+		}
+		if c.Object.GetNative() { // Keys that are in use were made without the headers of the S3 door's puts.
+			for _, field := range c.Object.Headers {
+				add("header", field)
 			}
 		}
 		for _, b := range c.Blocks {

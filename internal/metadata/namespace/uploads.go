@@ -20,7 +20,7 @@ func errUpload(ref string) error {
 
 // notAPart also keeps out the objects of one who has taken the upload for a bucket, since nobody could ever read them.
 func notAPart(c *pb.Change) bool {
-	return c.Object == nil || c.Change.GetPut() == nil || c.Completes || strings.Trim(c.Change.Path, "0123456789") != ""
+	return c.Object == nil || c.Object.Native || c.Change.GetPut() == nil || c.Completes || strings.Trim(c.Change.Path, "0123456789") != ""
 }
 
 // completedBy returns the object that the changes make of an upload, or nil.
