@@ -43,7 +43,7 @@ func encodedAs(encoding string) []client.Change {
 
 func aNativePutIsNoPart(u user, c *harness.Cluster) {
 	upload := u.ok("POST /no-part/a?uploads", nil).text("UploadId")
-	if _, err := c.Client().Publish(u.t.Context(), "no-part@"+upload, encodedAs("gzip"), client.PublishOptions{}); client.Code(err) != client.Invalid {
+	if _, err := c.Client().Transaction("no-part", upload).Publish(u.t.Context(), encodedAs("gzip"), client.PublishOptions{}); client.Code(err) != client.Invalid {
 		u.t.Errorf("a put into an upload gave %v", err)
 	}
 	if parts := u.ok("GET /no-part/a?uploadId="+upload, nil).all("PartNumber"); len(parts) > 0 {
