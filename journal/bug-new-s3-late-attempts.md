@@ -23,7 +23,7 @@ To fence before each retry, and not after, was the first design. It costs every 
 
 **Cost.** Each write from an SDK leaves a second row of about 30 bytes, for one or two hours. Each refused condition, and each delete of an absent key, costs one more log entry, which is neither batched nor refused for load. So does a retry that is told `SlowDown`.
 `DeleteBucket` costs one more entry in the root. None of that was timed. Some retries get 500 where they got 403, 404 or 503, and a retry of `CreateBucket` needs the root even if the bucket exists. In the SDKs for C++ and Rust a forked process's first attempt may meet a sibling's fence, and must then be retried;
-so must its bucket call, if a sibling's has been applied and since undone. **The logs, the rows and the wire change:** fields 555 and 556, and the root's tables `c` and `f`. Entries without them apply as before.
+so must its `CreateBucket`, if a sibling's has been applied and since undone. **The logs, the rows and the wire change:** fields 555 and 556, and the root's tables `c` and `f`. Entries without them apply as before.
 
 ## A regression: forked jobs could not use a bucket's name again
 
@@ -39,20 +39,21 @@ Nobody retries a late attempt. The retry must have the number 2, or the highest 
 To take each first attempt for a new call was written first, and dropped. libcurl sends such a request twice unasked, and the late one would have erased a successor after the call's answer.
 To tell them apart by their dates, as writes of objects do, would still fail jobs of the same second.
 
-**Tests.** `forks`, and `forks-late` for what must stay shut.
+**Undone for `DeleteBucket`, which is still open** as `s3-forks-delete-a-bucket`. A call whose first attempt comes twice, and which is then retried, cannot be told from such a job, and it erased an empty successor with its history. That is worse than a refusal. So the fix holds only for `CreateBucket`, where the same case makes an empty bucket again.
 
-**Cost.** Such a job needs a retry for each of these calls, and fails if it allows none. One case joins those that are left. The root's commands and rows have the fields 557 and 558. Entries without them apply as before.
+**Tests.** `forks`, with the expected failure; `forks-late` and `resent` for what must stay shut.
+
+**Cost.** Such a job needs a retry for each of these calls, and fails if it allows none. The root's commands and rows have the fields 557 and 558. Entries without them apply as before.
 
 ## What is left
 
-`s3-attempt-in-a-successor`, shown by `again`, `crowd`, `copied` and `resent`. Each case needs a bucket to be deleted and made again, or to be made, while an attempt is on its way.
+`s3-attempt-in-a-successor`, shown by `again`, `crowd` and `copied`. Each case needs a bucket to be deleted and made again, or to be made, while an attempt is on its way.
 
 - An attempt is applied, its reply is lost, and the retry finds a successor. It is applied there too, before the call returns. A successor could know of that only if it were told of every call of the last hour, or asked the root at each retry.
 - A late attempt passes if the old bucket had more than 512 retried calls, or its list has made room for others: the map has 96 KiB for all.
 - So does a proxy's copy of a first attempt, and the second of three attempts at a copy or a conditional delete whose third was answered from the first one's record.
-- In the SDKs for C++ and Rust, a `DeleteBucket` whose first attempt comes twice, or after its second, looks like a forked process's. If the call is then retried it deletes an empty successor, before it returns.
 
-Nothing more was tried for the first three. The last cannot be told from the jobs above.
+Nothing more was tried for these.
 
 `s3-late-creation`, shown by `left`, was not tried either. A proxy's copy of a first `CreateBucket` that found the bucket there can bring it back, empty. A late `CreateMultipartUpload` leaves an empty upload until that expires. A client that sends an ID but no number, as none of AWS's present SDKs is known to, is not fenced.
 The root forgets a bucket call after 262,144 to 524,288 of its entries.

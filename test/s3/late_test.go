@@ -17,7 +17,7 @@ func TestALateAttemptChangesNothingOnceItsCallHasBeenAnswered(t *testing.T) {
 		"lost": aLostRefusalDoesNotBindTheNextAttempt, "doubt": aRetryThatCannotSpeakForItsCallSaysPerhaps,
 		"gone": aLateBucketCallTouchesNoOtherNamespace, "kept": aRefusedDeleteBucketErasesNothingLater, "heir": aLateWriteStaysOutOfASuccessor,
 		"again": aRetryGoesOnInASuccessor, "forks": forkedJobsMakeAndDeleteOneBucketInTurn, "forks-late": aLateAttemptIsNotTakenForAForks,
-		"copied": aProxysCopyGoesOnInASuccessor, "crowd": aLateWriteOutlastsTheListOfRetriedCalls, "resent": aResentDeleteBucketIsTakenForAForks,
+		"copied": aProxysCopyGoesOnInASuccessor, "crowd": aLateWriteOutlastsTheListOfRetriedCalls, "resent": aResentDeleteBucketSparesTheSuccessor,
 		"left": aLateCreationLeavesSomethingEmpty,
 	})
 }
@@ -192,16 +192,22 @@ func asFork(attempt int) []string {
 }
 
 func forkedJobsMakeAndDeleteOneBucketInTurn(u user, _ *harness.Cluster) {
-	call := func(line string) {
-		u.t.Helper()
-		if u.do(line, nil, asFork(1)...).code() == "InternalError" {
-			u.ok(line, nil, asFork(2)...)
+	call := func(line string) answer {
+		if a := u.do(line, nil, asFork(1)...); a.code() != "InternalError" {
+			return a
 		}
+		return u.do(line, nil, asFork(2)...)
 	}
-	for range 4 {
-		call("PUT /forks-scratch")
+	for job := range 4 {
+		if made := call("PUT /forks-scratch"); made.status != http.StatusOK {
+			u.t.Fatalf("job %d got %v", job, made)
+		}
 		u.keepVersion("/forks-scratch")
-		call("DELETE /forks-scratch")
+		deleted := call("DELETE /forks-scratch")
+		if job > 0 {
+			knownbug.Expect(u.t, "s3-forks-delete-a-bucket", deleted.code() == "InternalError", "a forked job cannot delete a bucket of a name that a sibling has deleted")
+			u.ok("DELETE /forks-scratch", nil)
+		}
 		u.want("NoSuchBucket", "GET /forks-scratch", nil)
 	}
 }
@@ -231,13 +237,13 @@ func (u user) makeAgain(bucket string) {
 	u.ok("PUT "+bucket, nil)
 }
 
-func aResentDeleteBucketIsTakenForAForks(u user, _ *harness.Cluster) {
+func aResentDeleteBucketSparesTheSuccessor(u user, _ *harness.Cluster) {
 	u.ok("PUT /resent-twice", nil)
 	u.ok("DELETE /resent-twice", nil, asFork(1)...) // Its reply is lost, and libcurl sends it again.
 	u.ok("PUT /resent-twice", nil)
 	u.want("InternalError", "DELETE /resent-twice", nil, asFork(1)...)
-	u.ok("DELETE /resent-twice", nil, asFork(2)...)
-	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /resent-twice", nil).code() == "NoSuchBucket", "one DeleteBucket deletes its bucket's successor too")
+	u.want("InternalError", "DELETE /resent-twice", nil, asFork(2)...)
+	u.ok("GET /resent-twice", nil)
 }
 
 func aProxysCopyGoesOnInASuccessor(u user, _ *harness.Cluster) {

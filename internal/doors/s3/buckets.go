@@ -80,7 +80,12 @@ func (r *request) createBucket() error {
 	} else if err != nil {
 		return err
 	}
-	switch err := r.gateway.CreateBucket(r.ctx, r.namespace, r.bucketCall()); {
+	call := r.bucketCall()
+	if call != nil && r.sharesIDs() {
+		// A forked process's retry may make the bucket again. It may not so delete one, since a wrong guess would erase a successor.
+		call.SharedAttempt = r.turnNumber()
+	}
+	switch err := r.gateway.CreateBucket(r.ctx, r.namespace, call); {
 	case errs.Is(err, errs.Conflict) && r.checkBucket(r.location) != nil:
 		r.final = true
 		return refusal(http.StatusConflict, "BucketAlreadyExists", "%s", errs.From(err, "").Message)
@@ -113,8 +118,6 @@ func (r *request) bucketCall() *clusterpb.BindCall {
 	call := &clusterpb.BindCall{Call: r.requestName(), Name: r.namespace}
 	if call.Call == nil {
 		return nil
-	} else if r.sharesIDs() {
-		call.SharedAttempt = r.turnNumber()
 	}
 	return call
 }
