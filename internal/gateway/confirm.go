@@ -135,8 +135,12 @@ func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTrans
 	var on grounds
 	for _, of := range parts {
 		asked := &pb.ListReferences{Of: of, Transaction: commit.Transaction, Request: r.id}
-		if commit.Unconfirmed, commit.Unread, err = r.g.asker.Few(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
+		var written uint64
+		if written, commit.Unconfirmed, commit.Unread, err = r.g.asker.FewAsOf(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
 			return r.g.checkSuccessor(ctx, r.ns, err)
+		}
+		if of == pb.ListReferences_OF_TRANSACTION {
+			commit.AskedWritten = &written
 		}
 		on.add(asked)
 	}

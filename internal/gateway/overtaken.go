@@ -176,7 +176,7 @@ func (p *Publish) couldName(changes []*pb.Change) (sources, all *pb.ListReferenc
 	return sources, all
 }
 
-// askAboutBranch has the stores read what a write copies within its branch. If that is much, they read what the branch has been given since they last did.
+// askAboutBranch has the stores read what a write copies within its branch. If that is much, they read what its sources have been given since they last did.
 func (p *Publish) askAboutBranch(piece *pb.Commit, deadline time.Time) error {
 	lease, err := p.readLease()
 	if err != nil {
@@ -187,7 +187,7 @@ func (p *Publish) askAboutBranch(piece *pb.Commit, deadline time.Time) error {
 		return nil
 	}
 	own := slices.DeleteFunc(slices.Clone(piece.Changes), func(c *pb.Change) bool { return !namespace.CopiesInPlace(c) })
-	late := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: p.to.Transaction, WrittenSince: *piece.CopiesWritten + 1}
+	late := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: p.to.Transaction, Changes: own, WrittenSince: *piece.CopiesWritten + 1}
 	piece.CopiesWritten = new(namespace.LastWritten(lease))
 	return p.confirmBy(deadline, &pb.ListReferences{Transaction: p.to.Transaction, Changes: own}, late)
 }

@@ -84,7 +84,7 @@ const (
 	ListReferences_OF_CHANGES ListReferences_Of = 0
 	// The transaction's intents. While it has jobs, the answer has only those.
 	ListReferences_OF_TRANSACTION ListReferences_Of = 1
-	// Its intents, whatever its jobs.
+	// Its intents, whatever its jobs. With `changes`, only those at their sources.
 	ListReferences_OF_INTENTS ListReferences_Of = 2
 	// The files of its base that "ours" would put back.
 	ListReferences_OF_OVERRIDDEN ListReferences_Of = 3
@@ -1181,7 +1181,10 @@ type CommitTransaction struct {
 	// It names more than its gateway could have the stores read. It gets its turn only on a Vouch that they have.
 	Unread bool `protobuf:"varint,166,opt,name=unread,proto3" json:"unread,omitempty"`
 	// As in the client's request.
-	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	BranchId uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// The `written` of the references that the stores were asked about. If it has been given a file since, it counts as `unread`.
+	// Entries up to format 3.10 lack this.
+	AskedWritten  *uint64 `protobuf:"varint,520,opt,name=asked_written,json=askedWritten,proto3,oneof" json:"asked_written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1264,13 @@ func (x *CommitTransaction) GetUnread() bool {
 func (x *CommitTransaction) GetBranchId() uint64 {
 	if x != nil {
 		return x.BranchId
+	}
+	return 0
+}
+
+func (x *CommitTransaction) GetAskedWritten() uint64 {
+	if x != nil && x.AskedWritten != nil {
+		return *x.AskedWritten
 	}
 	return 0
 }
@@ -3745,10 +3755,12 @@ type References struct {
 	FromPack    *blockpb.PackId `protobuf:"bytes,8,opt,name=from_pack,json=fromPack,proto3" json:"from_pack,omitempty"`
 	// If there is more of some files: how many pages all the namespace's packs would fill.
 	PagesOfAll uint64 `protobuf:"varint,9,opt,name=pages_of_all,json=pagesOfAll,proto3" json:"pages_of_all,omitempty"`
-	// Some change's source is a version or snapshot that is not there, and may yet be.
+	// Some change's source is a version or snapshot that is not there, and may yet be. Or the branch that the changes are for is not.
 	Unresolved bool `protobuf:"varint,345,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
 	// The fallbacks that have blocks of the pack that was asked about.
-	Fallbacks     []*blockpb.Pack `protobuf:"bytes,485,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	Fallbacks []*blockpb.Pack `protobuf:"bytes,485,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	// The last entry that had made the transaction, or written a file there. It is 0 if there is none of that name.
+	Written       uint64 `protobuf:"varint,520,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3858,6 +3870,13 @@ func (x *References) GetFallbacks() []*blockpb.Pack {
 		return x.Fallbacks
 	}
 	return nil
+}
+
+func (x *References) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
 }
 
 type ListTransactions struct {
@@ -5853,7 +5872,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\x12\x17\n" +
 	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\x12(\n" +
 	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
-	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\"\x91\x02\n" +
+	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\"\xce\x02\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -5862,7 +5881,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\vunconfirmed\x18A \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12\x1c\n" +
 	"\task_again\x18\xa5\x01 \x01(\bR\baskAgain\x12\x17\n" +
 	"\x06unread\x18\xa6\x01 \x01(\bR\x06unread\x12\x1c\n" +
-	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"q\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\x12)\n" +
+	"\rasked_written\x18\x88\x04 \x01(\x04H\x00R\faskedWritten\x88\x01\x01B\x10\n" +
+	"\x0e_asked_written\"q\n" +
 	"\x05Vouch\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1f\n" +
 	"\vasked_index\x18\x02 \x01(\x04R\n" +
@@ -6052,7 +6073,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"OF_INTENTS\x10\x02\x12\x11\n" +
 	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06OF_ALL\x10\x04\"\x89\x03\n" +
+	"\x06OF_ALL\x10\x04\"\xa4\x03\n" +
 	"\n" +
 	"References\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
@@ -6069,7 +6090,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\xd9\x02 \x01(\bR\n" +
 	"unresolved\x120\n" +
-	"\tfallbacks\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\tfallbacks\".\n" +
+	"\tfallbacks\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\tfallbacks\x12\x19\n" +
+	"\awritten\x18\x88\x04 \x01(\x04R\awritten\".\n" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
@@ -6567,6 +6589,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Batch)(nil),
 	}
 	file_namespacepb_commands_proto_msgTypes[2].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[5].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[23].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[28].OneofWrappers = []any{
 		(*Query_Locate)(nil),

@@ -488,6 +488,10 @@ func (m *CommitTransaction) CloneVT() *CommitTransaction {
 			r.Unconfirmed = proto.Clone(rhs).(*varvepb.Error)
 		}
 	}
+	if rhs := m.AskedWritten; rhs != nil {
+		tmpVal := *rhs
+		r.AskedWritten = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1540,6 +1544,7 @@ func (m *References) CloneVT() *References {
 	r.FromBlock = m.FromBlock
 	r.PagesOfAll = m.PagesOfAll
 	r.Unresolved = m.Unresolved
+	r.Written = m.Written
 	if rhs := m.Packs; rhs != nil {
 		tmpContainer := make([]*blockpb.Pack, len(rhs))
 		for k, v := range rhs {
@@ -3635,6 +3640,13 @@ func (m *CommitTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x24
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.AskedWritten != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AskedWritten))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Unread {
 		i--
@@ -6396,6 +6408,13 @@ func (m *References) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Written != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Written))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Fallbacks) > 0 {
 		for iNdEx := len(m.Fallbacks) - 1; iNdEx >= 0; iNdEx-- {
@@ -9363,6 +9382,9 @@ func (m *CommitTransaction) SizeVT() (n int) {
 	if m.Unread {
 		n += 3
 	}
+	if m.AskedWritten != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AskedWritten))
+	}
 	if m.BranchId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BranchId))
 	}
@@ -10545,6 +10567,9 @@ func (m *References) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Written != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Written))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14271,6 +14296,26 @@ func (m *CommitTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unread = bool(v != 0)
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskedWritten", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskedWritten = &v
 		case 585:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BranchId", wireType)
@@ -20383,6 +20428,25 @@ func (m *References) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 520:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			m.Written = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Written |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,7 +82,7 @@ func (p *plan) restoresUnasked(head *uint64) bool {
 // copiesUnasked reports whether a plan takes a file that was made after a version, which is nil if any will do.
 func (p *plan) copiesUnasked(head *uint64) bool { return head != nil && p.lastCopied > *head }
 
-// LastWritten is the last entry that may have given a branch a file.
+// LastWritten is the last entry that may have given a branch or transaction a file.
 func LastWritten(lease *pb.Lease) uint64 {
 	return max(lease.GetId(), lease.GetTransaction().GetWritten())
 }

@@ -61,7 +61,7 @@ func (q query) allPacks(from *blockpb.PackId) *pb.References {
 }
 
 // packsOfFiles has nothing to say of a transaction that has ended, since a request to commit it is then decided
-// without its bytes.
+// without its bytes. But a branch's name can come to life before a write to it is decided.
 func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 	page := &referencePage{query: q, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock(), bornSince: asked.GetBornSince()}
 	base := treeAt(q.rows, q.header, q.header.Head)
@@ -72,8 +72,10 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 	fate, _ := readFate(q.rows, q.header, asked.Transaction)
 	lease := &pb.Lease{}
 	if fate.GetLease() == 0 || !q.rows.Get(numberKey(tableLeases, fate.Lease), lease) {
+		page.Unresolved = asked.Of == pb.ListReferences_OF_CHANGES && names.IsName(asked.Transaction)
 		return page.References
 	}
+	page.Written = LastWritten(lease)
 	switch t := lease.Transaction; {
 	case t.GetCommit() != nil && bytes.Equal(t.Commit.RequestId.GetNonce(), asked.Request.GetNonce()):
 	case asked.Of == pb.ListReferences_OF_CHANGES && t.GetKind() == pb.Transaction_KIND_SPILL:
@@ -86,15 +88,21 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 		for _, job := range t.Jobs {
 			page.Jobs = append(page.Jobs, &pb.Change{Change: job.Change})
 		}
+	case len(asked.Changes) > 0:
+		page.addEach(asked.Changes, func(c *pb.Change) { page.addIntents(lease.Id, asked.WrittenSince, sourcePath(c.Change), !c.Change.Recursive) })
 	default:
-		page.addIntents(lease.Id, asked.WrittenSince)
+		page.addIntents(lease.Id, asked.WrittenSince, "", false)
 	}
 	return page.References
 }
 
 func (p *referencePage) addChanges(base tree, changes []*pb.Change) {
+	p.addEach(changes, func(c *pb.Change) { p.addChange(base, c) })
+}
+
+func (p *referencePage) addEach(changes []*pb.Change, add func(*pb.Change)) {
 	for _, c := range changes {
-		if p.addChange(base, c); p.More {
+		if add(c); p.More {
 			return
 		}
 		p.ChangesDone, p.from, p.fromBlock = p.ChangesDone+1, "", 0
@@ -175,15 +183,19 @@ func (p *referencePage) addVersions(c *pb.Change) {
 	}
 }
 
-func (p *referencePage) addIntents(lease, writtenSince uint64) {
-	intents := p.rows.Scan(numberTextKey(tableIntents, lease, p.from), numberKey(tableIntents, lease+1))
+// addIntents takes those whose paths have a prefix, or with `exact` the one at that path.
+func (p *referencePage) addIntents(lease, writtenSince uint64, prefix string, exact bool) {
+	intents := p.rows.Scan(numberTextKey(tableIntents, lease, max(p.from, prefix)), numberKey(tableIntents, lease+1))
 	defer intents.Close()
 	for ; intents.Valid(); intents.Next() {
-		intent := &pb.Intent{}
+		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
+		if !strings.HasPrefix(path, prefix) || exact && path != prefix {
+			return
+		}
 		if intents.Read(intent); intent.Written < writtenSince {
 			intent.File = nil
 		}
-		if !p.add(pathOf(intents, numberedBytes, 0), intent.File) {
+		if !p.add(path, intent.File) {
 			return
 		}
 	}

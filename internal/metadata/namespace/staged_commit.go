@@ -62,14 +62,15 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	}
 	// Only its check finds the files that "ours" puts back, so the stores are asked after that.
 	putsBack := commit.AskAgain && t.Restores && t.OnConflict == ours && t.Base != s.header.Head
-	if result := s.commitAtOnce(lease, options, commit.Unread || putsBack); result != nil {
+	unread := commit.Unread || t.Kind == pb.Transaction_KIND_LONG && commit.AskedWritten != nil && LastWritten(lease) > *commit.AskedWritten
+	if result := s.commitAtOnce(lease, options, unread || putsBack); result != nil {
 		return result
 	}
 	if len(s.header.Committing) >= maxCommitting {
 		return failed(errs.New(errs.Overloaded, "too many large commits are waiting; nothing was applied"))
 	}
 	t.Commit, s.header.Committing = options, append(s.header.Committing, lease.Id)
-	if t.AskAgain = commit.AskAgain; commit.Unread {
+	if t.AskAgain = commit.AskAgain; unread {
 		t.UnreadIndex = s.index
 	}
 	return failed(errStillChecking())

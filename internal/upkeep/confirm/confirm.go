@@ -46,6 +46,12 @@ func (a Asker) Awaiting() Asker {
 
 // Few has the stores read all of some references, unless they are too many to wait for. Then it confirms nothing.
 func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, many bool, err error) {
+	_, unconfirmed, many, err = a.FewAsOf(ctx, ns, asked)
+	return unconfirmed, many, err
+}
+
+// FewAsOf is Few, and also returns the last entry that had given the references' transaction a file.
+func (a Asker) FewAsOf(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (written uint64, unconfirmed *errs.Error, many bool, err error) {
 	w := &walk{Asker: a, ns: ns, choose: func(page *pb.References) int {
 		n, bytes := firstFew(page.Packs)
 		if many = page.More || len(page.Jobs) > 0 || n < len(page.Packs); many {
@@ -53,8 +59,8 @@ func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListR
 		}
 		return bytes
 	}}
-	_, unconfirmed, err = w.page(ctx, asked)
-	return unconfirmed, many, err
+	page, unconfirmed, err := w.page(ctx, asked)
+	return page.GetWritten(), unconfirmed, many, err
 }
 
 // Present asks whether the stores have some references, however many, and has them read the first few.
@@ -148,7 +154,7 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		page := answer.References
 		if page.Unresolved {
 			// The log says not_found, unless the source has come to be in the meantime.
-			return page, errs.New(errs.Unavailable, "a version or snapshot that it reads was not there when it was asked for; nothing was applied"), nil
+			return page, errs.New(errs.Unavailable, "a version, snapshot or branch that it names was not there when it was asked for; nothing was applied"), nil
 		}
 		w.dropRead(page)
 		readBytes := w.choose(page)
