@@ -19,13 +19,17 @@ type clock struct {
 	heard       time.Time
 }
 
-func (k clock) mint() *varvepb.RequestId {
+func newNonce() []byte {
 	nonce := make([]byte, 16)
 	_, _ = rand.Read(nonce) // It never fails.
+	return nonce
+}
+
+func (k clock) mint() *varvepb.RequestId {
 	return &varvepb.RequestId{
 		NamespaceId: k.namespaceID,
 		BirthMs:     k.loggedMs + uint64(time.Since(k.heard).Milliseconds()),
-		Nonce:       nonce,
+		Nonce:       newNonce(),
 	}
 }
 

@@ -51,11 +51,15 @@ type PublishOptions struct {
 	ResumeAs string
 	// Progress is told how many of the files' bytes have been sent. The count starts again if the upload does.
 	Progress func(sentBytes int64)
+
+	// writeName is the same in all the attempts at one write to a branch or transaction.
+	writeName []byte
 }
 
 func (o *PublishOptions) encode(id *varvepb.RequestId) *varvepb.CommitOptions {
 	return &varvepb.CommitOptions{
 		RequestId: id, Message: o.Message, Author: o.Author, IdempotencyKey: o.Key, KeyDigest: o.KeyDigest, IfHead: o.IfHead,
+		WriteName: o.writeName,
 	}
 }
 
@@ -97,6 +101,9 @@ func (c *Client) Rollback(ctx context.Context, namespace, ref string, options Pu
 
 // publish sends one request, in the form that suits its size, to a namespace or a transaction.
 func (c *Client) publish(ctx context.Context, to Address, changes []Change, options PublishOptions) (outcome Outcome, err error) {
+	if to.Ref != "" {
+		options.writeName = newNonce()
+	}
 	fileBytes, bodyBytes, once := measure(changes)
 	if options.SkipKnown || slices.ContainsFunc(changes, func(change Change) bool { return change.source.rechecked }) {
 		changes = slices.Clone(changes) // Their sources get blocks.
@@ -174,7 +181,7 @@ func checkCommit(namespace string, changes []Change) error {
 // Generous guesses at what the framing takes, so that a small body is allocated once.
 const (
 	changePartBytes = 64
-	commitPartBytes = 80
+	commitPartBytes = 100
 )
 
 // measure returns the files' size (negative if it is not known), about the size of the body, and whether

@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -134,5 +135,27 @@ func TestAReadWhoseVersionCannotBeNamedGoesOnOnlyWithTheSameContents(t *testing.
 				t.Error("other bytes were read")
 			}
 		})
+	}
+}
+
+func TestTheAttemptsAtAWriteToABranchShareANameThatNoOtherWriteHas(t *testing.T) {
+	names := make(chan string, 3)
+	noting := func(next step) step {
+		return func(s *script, w http.ResponseWriter, r *http.Request) {
+			var in varvepb.CommitRequest
+			body, _ := io.ReadAll(r.Body)
+			_ = in.UnmarshalVT(body)
+			names <- string(in.Options.GetWriteName())
+			next(s, w, r)
+		}
+	}
+	stale := fail(&Error{Code: Overloaded, Message: "at work", InProgress: true, StaleRequest: true, RetryAfterMs: 1})
+	branch := newScript(t, map[string][]step{"Commit": {noting(stale), noting(outcome(0))}}).client(Config{}).Transaction("tiles", "work")
+	for range 2 {
+		_, err := branch.Publish(t.Context(), []Change{Restore("d/", "v1")}, PublishOptions{})
+		wantCode(t, err, "")
+	}
+	if first, again, other := <-names, <-names, <-names; len(first) != 16 || first != again || first == other {
+		t.Errorf("got %x, then %x, and %x for another write", first, again, other)
 	}
 }

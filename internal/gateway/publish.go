@@ -240,6 +240,9 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *write) (*varvepb.Out
 	if err != nil {
 		return nil, err
 	}
+	if r.writeName = options.GetWriteName(); len(r.writeName) != 0 && len(r.writeName) != namespace.NonceBytes {
+		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", namespace.NonceBytes)
+	}
 	w.id, options = r.id, logged(p.ctx, options)
 	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.writtenBytes > readBackUploadBytes)
 	unread, err := p.confirmPiece(r, spills)

@@ -19,8 +19,8 @@ const (
 )
 
 // readings are the stores' read-backs for large writes to branches and transactions, which cannot wait in the log as commits do. Their clients
-// are told to ask again, and a reading goes on meanwhile. It serves one request, since it is older than any later one. But it may outlast
-// that request's ID, and is then left to the next that reads the same.
+// are told to ask again, and a reading goes on meanwhile. It serves one write, since it is older than any later one. But it may outlast
+// that write's ID. If the write has no name, it is then left to the next without one that reads the same.
 type readings struct {
 	mu   sync.Mutex
 	open map[readingKey]*reading
@@ -29,8 +29,9 @@ type readings struct {
 type readingKey struct {
 	namespace  uint64
 	references [sha256.Size]byte
-	// nonce is empty once it has been left.
+	// nonce is the write's name, or else its ID's. It is empty once it has been left.
 	nonce string
+	named bool
 }
 
 type reading struct {
@@ -52,13 +53,16 @@ func (g *Gateway) joinReading(request *request, name, asked *pb.ListReferences, 
 	if err != nil {
 		return nil, err
 	}
-	all, key := &g.readings, readingKey{request.ns.Id, sha256.Sum256(encoded), string(request.id.Nonce)}
+	all, key := &g.readings, readingKey{request.ns.Id, sha256.Sum256(encoded), string(request.id.Nonce), false}
+	if len(request.writeName) > 0 {
+		key.nonce, key.named = string(request.writeName), true
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if r := all.open[key]; r != nil {
 		return r, nil
 	}
-	if r := all.open[readingKey{key.namespace, key.references, ""}]; r != nil {
+	if r := all.open[readingKey{key.namespace, key.references, "", false}]; r != nil && !key.named {
 		all.rename(r, key.nonce)
 		return r, nil
 	}
@@ -77,9 +81,9 @@ func (g *Gateway) joinReading(request *request, name, asked *pb.ListReferences, 
 	return r, nil
 }
 
-// rename needs the lock. It does nothing if the reading has ended, or another has that name.
+// rename needs the lock. It does nothing if the reading has ended, or has its write's name, or another has that nonce.
 func (all *readings) rename(r *reading, nonce string) {
-	if key := (readingKey{r.key.namespace, r.key.references, nonce}); all.open[r.key] == r && all.open[key] == nil {
+	if key := (readingKey{r.key.namespace, r.key.references, nonce, false}); !r.key.named && all.open[r.key] == r && all.open[key] == nil {
 		delete(all.open, r.key)
 		r.key, all.open[key] = key, r
 	}

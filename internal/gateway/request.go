@@ -55,6 +55,8 @@ type request struct {
 	id *varvepb.RequestId
 	// askable is set if the client knows the ID, and so can ask again.
 	askable bool
+	// writeName, if its client gives one, outlasts the ID.
+	writeName []byte
 	doubt   meta.Doubt
 	// evidence is what the command that it proposes rests on, or nil.
 	evidence *meta.Evidence

@@ -3784,7 +3784,10 @@ type CommitOptions struct {
 	Committer string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
 	// If set, the idempotency key compares these 32 bytes instead of the changes. It is for a caller that works its changes
 	// out from the newest version, and so would send others in a repeat.
-	KeyDigest     []byte `protobuf:"bytes,105,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	KeyDigest []byte `protobuf:"bytes,105,opt,name=key_digest,json=keyDigest,proto3" json:"key_digest,omitempty"`
+	// For a write to a branch or transaction: 16 random bytes, the same in all its attempts, whatever their IDs. The stores' check of
+	// a large write then goes on from one attempt to the next, and serves no other write.
+	WriteName     []byte `protobuf:"bytes,521,opt,name=write_name,json=writeName,proto3" json:"write_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3868,6 +3871,13 @@ func (x *CommitOptions) GetKeyDigest() []byte {
 	return nil
 }
 
+func (x *CommitOptions) GetWriteName() []byte {
+	if x != nil {
+		return x.WriteName
+	}
+	return nil
+}
+
 type CommitRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -3876,7 +3886,7 @@ type CommitRequest struct {
 	// Overrides the namespace's protection for these files.
 	Protection string `protobuf:"bytes,4,opt,name=protection,proto3" json:"protection,omitempty"`
 	// Write into this transaction instead of committing. Conditions and sources are then read as it sees
-	// them, and the options hold only the request's ID.
+	// them, and the options hold only the request's ID and the write's name.
 	Transaction   string `protobuf:"bytes,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6536,7 +6546,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"missing_ok\x18\x04 \x01(\bR\tmissingOk\"$\n" +
 	"\aRestore\x12\x19\n" +
-	"\bfrom_ref\x18\x01 \x01(\tR\afromRef\"\x85\x02\n" +
+	"\bfrom_ref\x18\x01 \x01(\tR\afromRef\"\xa5\x02\n" +
 	"\rCommitOptions\x122\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -6546,7 +6556,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x1c\n" +
 	"\tcommitter\x18\f \x01(\tR\tcommitter\x12\x1d\n" +
 	"\n" +
-	"key_digest\x18i \x01(\fR\tkeyDigestB\n" +
+	"key_digest\x18i \x01(\fR\tkeyDigest\x12\x1e\n" +
+	"\n" +
+	"write_name\x18\x89\x04 \x01(\fR\twriteNameB\n" +
 	"\n" +
 	"\b_if_head\"\xce\x01\n" +
 	"\rCommitRequest\x12\x1c\n" +

@@ -1344,6 +1344,11 @@ func (m *CommitOptions) CloneVT() *CommitOptions {
 		copy(tmpBytes, rhs)
 		r.KeyDigest = tmpBytes
 	}
+	if rhs := m.WriteName; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.WriteName = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5587,6 +5592,15 @@ func (m *CommitOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WriteName) > 0 {
+		i -= len(m.WriteName)
+		copy(dAtA[i:], m.WriteName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WriteName)))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.KeyDigest) > 0 {
 		i -= len(m.KeyDigest)
 		copy(dAtA[i:], m.KeyDigest)
@@ -9111,6 +9125,10 @@ func (m *CommitOptions) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.KeyDigest)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.WriteName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -18570,6 +18588,40 @@ func (m *CommitOptions) UnmarshalVT(dAtA []byte) error {
 			m.KeyDigest = append(m.KeyDigest[:0], dAtA[iNdEx:postIndex]...)
 			if m.KeyDigest == nil {
 				m.KeyDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 521:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteName", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteName = append(m.WriteName[:0], dAtA[iNdEx:postIndex]...)
+			if m.WriteName == nil {
+				m.WriteName = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -190,3 +190,21 @@ def test_a_removal_in_doubt_succeeds_once_a_gateway_says_so(client, behind, prox
     proxy.next["DeleteSnapshot"].append(fault)
     behind.delete_snapshot(ns, "paper")
     assert not list(client.snapshots(ns))
+
+
+def test_the_attempts_at_a_write_to_a_branch_share_a_name_that_no_other_write_has(client, behind, proxy, ns):
+    names, tag = [], b"\xca\x20\x10"  # Field 521, of 16 bytes.
+
+    def noting(then):
+        def fault(request):
+            names.append(request.body.partition(tag)[2][:16])
+            then(request)
+
+        return fault
+
+    client.put(f"{ns}/a", b"a")
+    client.create_branch(ns, "work")
+    proxy.next["publish"].extend([noting(refuse("overloaded", in_progress=True)), noting(pass_on), noting(pass_on)])
+    for _ in range(2):
+        behind.copy(f"{ns}@work/a", f"{ns}@work/b")
+    assert len(names[0]) == 16 and names[0] == names[1] != names[2]

@@ -1,5 +1,6 @@
 """A publish: changes, their bytes and the commit, in one request and in bounded memory."""
 
+import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
@@ -47,6 +48,9 @@ class Publish:
     def run(self, protection: str, hold: bool = False) -> Outcome:
         """With `hold` the transaction keeps the blocks, and drops the changes."""
         self._query = {"protection": protection} | ({"hold": "true"} if hold else {})
+        if self._to.ref:
+            # Each attempt has a new ID. By this the gateway knows that its check of a large write is for the same one.
+            self._options = {**self._options, "write_name": os.urandom(16)}
         write = Write(self._session, self._to.namespace, self._advice(), spread=not self._small)
         return Outcome._decode(write.run(self._attempt_skipping))
 
