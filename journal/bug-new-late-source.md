@@ -49,7 +49,7 @@ Found by: the author of the fix above, and the two siblings by the author of thi
 | A large copy or move | Every spill now watches its copies. | The leader asks about the late files alone. Writers wait only once a question has taken under a second, or is no longer half as long as the last. |
 | A small commit from a ref that moves, or a write to a branch from one | Each attempt brings the head from before its question. | It asks again. From the second time on the log freezes its source until its next attempt, for at most 3 s (`namespace/freezes.go`). |
 | Such a write to a branch that is too large for one entry | It looks at a piece of the versions since that head, and its job's trial at every file. | It asks about the late files alone, and freezes likewise. If only the trial finds one it is `unavailable`, with nothing applied. |
-| A copy or move within a branch | It brings the last entry that wrote a file there. | It asks again, and freezes likewise. If it is large, any write to the branch overtakes it, and the stores read what the branch has been given since. |
+| A copy or move within a branch | It brings the last entry that wrote a file there. | It asks again, and freezes likewise. If it is large, any write to the branch overtakes it, and the stores read what its source has been given since. |
 | A write to a transaction | It need not. That promises nothing until its commit, which has all read. | |
 
 After 8 more questions a write is `unavailable`, and settled. A gateway's reading is now known by its request as well.
@@ -79,10 +79,36 @@ Now only a write that has a freeze passes, and one that waits gets none.
 
 Nothing keeps waiting writes in order, and in the last of those one copy waited for the whole run.
 
+## A large move was refused for a write to another folder
+
+**How it showed.** Two users each moved a large folder of their own within one branch, on slow stores. One was refused after a minute, since "other writes change its source". Nobody wrote there.
+
+Found by: an independent tester of the fix above.
+
+**Cause.** Any write to the branch overtakes a large move. The stores then read all that the branch had been given since, within 15 s, and that was the other user's whole folder.
+
+**Fix.** That question is about the intents at the write's own sources alone. It also no longer looks through the rest of the branch.
+
+**Tests.** `TestALargeMoveInABranchHasNothingReadThatIsWrittenToAnotherFolder` failed first. `TestALargeMoveInABranchHasWhatIsWrittenToItsSourceRead` guards what must stay.
+
+**Cost.** None.
+
+## A write's name
+
+**How it showed.** As the known issue `left-reading`, below. Also, the Python library takes a new ID for each attempt. So once a reading was known by its request, each of its attempts at a large write to a branch
+or transaction began a new one, and one that takes longer than the gateway's patience could not end. That was seen in the code, and not run.
+
+Found by: the author of the fix above, and the second by the author of this one.
+
+**Fix.** Both libraries give each such write a random `write_name`, which all its attempts bring. A reading is known by that. It is never left to another write, and a named write takes over none that was left.
+
+**Tests.** `TestAReadingOutlastsTheIDOfANamedWriteAndServesNoOther` in `internal/gateway`, `TestTheAttemptsAtAWriteToABranchShareANameThatNoOtherWriteHas` in `client`, and its like in Python's `test_answers.py`. All fail without the fix.
+
+**Cost.** One new field in the API, which is not logged. A Python library from before it cannot finish such a write, and must be upgraded.
+
 ## Still open
 
-`left-reading`. A reading for a large write to a branch may outlast its request's ID, or its client may have none and hang up. It is then kept for 15 s, for the next write of the same changes to that branch.
+`left-reading`. A reading for a large write to a branch that has no name may outlast its request's ID, or its client may have none and hang up. It is then kept for 15 s, for the next nameless write of the same changes to that branch.
 If that is another client's, it relies on a reading from before it was asked for. `TestALargeWriteToABranchIsNotAcknowledgedOnAReadingThatAnotherClientHasLeft` shows it.
 
-Without an ID that write cannot be told from the first client's retry, and to begin again would let no reading end that outlasts a client's patience. A client that has IDs comes back within moments unless it dies.
-It could be told the reading's name, and bring that under its next ID. That needs both libraries changed, and was not tried.
+Without a name that write cannot be told from the first client's retry, and to begin again would let no reading end that outlasts a client's patience.

@@ -202,9 +202,8 @@ def test_the_attempts_at_a_write_to_a_branch_share_a_name_that_no_other_write_ha
 
         return fault
 
-    client.put(f"{ns}/a", b"a")
     client.create_branch(ns, "work")
     proxy.next["publish"].extend([noting(refuse("overloaded", in_progress=True)), noting(pass_on), noting(pass_on)])
     for _ in range(2):
-        behind.copy(f"{ns}@work/a", f"{ns}@work/b")
+        behind.put(f"{ns}@work/a", b"a")
     assert len(names[0]) == 16 and names[0] == names[1] != names[2]
