@@ -57,7 +57,7 @@ type request struct {
 	askable bool
 	// writeName, if its client gives one, outlasts the ID.
 	writeName []byte
-	doubt   meta.Doubt
+	doubt     meta.Doubt
 	// evidence is what the command that it proposes rests on, or nil.
 	evidence *meta.Evidence
 }

@@ -89,7 +89,9 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 			page.Jobs = append(page.Jobs, &pb.Change{Change: job.Change})
 		}
 	case len(asked.Changes) > 0:
-		page.addEach(asked.Changes, func(c *pb.Change) { page.addIntents(lease.Id, asked.WrittenSince, sourcePath(c.Change), !c.Change.Recursive) })
+		page.addEach(asked.Changes, func(c *pb.Change) {
+			page.addIntents(lease.Id, asked.WrittenSince, sourcePath(c.Change), !c.Change.Recursive)
+		})
 	default:
 		page.addIntents(lease.Id, asked.WrittenSince, "", false)
 	}
