@@ -165,6 +165,7 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug C8. Tests that wanted a fast machine](bug-c8-tests-that-wanted-a-fast-machine.md)
 - [Bug. Admitted limits that break a promise](bug-new-admitted-limits.md)
 - [New bug. An append through one of fsspec's caches undoes other writes](bug-new-append-through-a-cache.md)
+- [Bug. A repeated merge met a later branch of the same name](bug-new-branch-name-used-again.md)
 - [New bug. A cache's file is lost if a collected object closes it](bug-new-cache-collected-close.md)
 - [New bug. A read through one of fsspec's caches fails while a write does](bug-new-cache-copy-removed.md)
 - [New bug. A cache serves what a failed `fs.transaction` beneath it held](bug-new-cache-of-a-failed-transaction.md)
@@ -172,9 +173,11 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [New bug. `pipe_file(…, mode="create")` through a cache overwrites](bug-new-cache-pipe-overwrites.md)
 - [Bug. Some writes stood outside a transaction of `simplecache::`](bug-new-cache-transaction.md)
 - [Bug. A cache served a part of a file, or an old one that it had been told to check](bug-new-cache-unfinished-copy.md)
+- [New bug. The simulation blamed a node for a panic that it only quoted](bug-new-checker-blames-a-quotation.md)
 - [Bug. The checker took a whole group for one of two voters](bug-new-checker-took-a-whole-group-for-two.md)
 - [Bug. A gateway whose clock was behind took signatures that had expired](bug-new-clock-behind.md)
 - [Bug. Collection crept on a slow log](bug-new-collection-creeps-on-a-slow-log.md)
+- [New bug. A learner waits a minute for its snapshot](bug-new-comparison-goes-back.md)
 - [Bug. A large copy fails a condition that always held](bug-new-condition-on-a-copy-without-a-source.md)
 - [Bug. A copy of a console's cookie outlived signing out](bug-new-cookie-outlives-signing-out.md)
 - [Bug. Wrong rows and their copy outvote the right replica](bug-new-copies-outvote.md)
@@ -214,17 +217,23 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug. `node rm` gave up a last copy that lay in a fallback](bug-new-last-copy-in-a-fallback.md)
 - [Bug new. A log could use up its last segment before it knew that the disk was full](bug-new-last-segment.md)
 - [Bug new. The last bytes of a dead peer cleared it of suspicion](bug-new-last-words.md)
+- [Bug. A write to a branch that was made meanwhile asked no store](bug-new-late-branch.md)
 - [Bug. A late copy of an order redid what had been undone](bug-new-late-order-is-redone.md)
 - [Bug. A late `RevokeKey` by name revoked the name's next owner](bug-new-late-revocation-by-name.md)
 - [Bug. A write relied on the stores' reading for an earlier commit](bug-new-late-source.md)
 - [New bug. A download follows a link that is made while it runs](bug-new-link-during-download.md)
 - [Bug new. Each step of the search of a large folder planned its change again](bug-new-long-search-entries.md)
 - [Bug. `varve lost` left out a branch's own files](bug-new-lost-on-a-branch.md)
+- [`varve lost` said that nothing was lost while the root was down](bug-new-lost-without-the-root.md)
+- [One full disk under a leader stopped its namespace's writes](bug-new-low-leader.md)
+- [Bug. A namespace that has lost its majority for good is in the way for ever](bug-new-majority-gone-for-good.md)
+- [Status said ok although one zone held a group's majority](bug-new-majority-in-one-zone.md)
 - [New bug. A manifest that breaks off can look whole](bug-new-manifest-without-a-length.md)
 - [New bug. A folder that holds only an S3 marker is listed, but does not exist](bug-new-marked-folders.md)
 - [Every mark made every namespace scan all its packs](bug-new-marks-and-scans.md)
 - [New bug. Nodes that could not dial took a led group for an outage](bug-new-no-dials.md)
 - [Bug. A node whose whole disk fails reads can end by itself](bug-new-node-ends-on-failing-reads.md)
+- [`ok-to-stop` said yes beside a voter whose disk was nearly full](bug-new-ok-to-stop-beside-a-low-disk.md)
 - [Bug. `ok-to-stop` missed a loss that nothing had reported](bug-new-ok-to-stop-goes-by-rows.md)
 - [Bug. `ok-to-stop`'s reading starved clients, and might never end](bug-new-ok-to-stop-never-says-yes.md)
 - [Bug. A build took an older one's folders and clusters for its own](bug-new-older-builds.md)
@@ -238,6 +247,8 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug. A rollback puts back a file that its stores were never asked about](bug-new-overtaken-rollback.md)
 - [Bug. The pages of a listing in a transaction show different states](bug-new-pages-of-a-transaction.md)
 - [Bug. A download gave a file's name to another's bytes](bug-new-partial-files.md)
+- [Bug. A lost file that came in parts did not heal from its backup](bug-new-parts-do-not-heal.md)
+- [New bug. A large write to a branch that is made anew succeeds with a part missing](bug-new-parts-to-two-branches.md)
 - [New bug. A test closed the transport under a call of its own](bug-new-passenger-left-behind.md)
 - [Bug. A read error that passed counted as a lost disk](bug-new-passing-error-counts-as-a-lost-disk.md)
 - [Bug. A read error that passes condemns a replica](bug-new-passing-read-error.md)
@@ -249,6 +260,7 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug. A raise of protection ended for good while stores were written off](bug-new-raise-ends-beside-written-off-stores.md)
 - [Bug. A store that was written off during a pass ended a raise of protection early](bug-new-raise-ends-between-survey-and-swap.md)
 - [Bug. A raise of protection ended while blocks were weak](bug-new-raise-ends-early.md)
+- [Bug. To raise a scheme that only commits chose re-coded nothing](bug-new-raise-of-a-chosen-scheme.md)
 - [Bug. Three rarer waits for a voter that is back empty](bug-new-rarer-waits.md)
 - [Bug. A copy of some hundreds of small files was refused on disks that seek](bug-new-read-back-on-seeking-disks.md)
 - [Bug. Large commits fail while their stores are busy, and an upload expires while it is read back](bug-new-read-backs-on-busy-disks.md)
@@ -258,6 +270,7 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug. `ns rm` deleted the successor of the namespace that it meant](bug-new-removal-of-a-successor.md)
 - [Bug. `node rm` was refused for ever, by marks that the root could not take back](bug-new-removal-refused-by-old-marks.md)
 - [Bug. Repeats of a large commit without a key slowed the first](bug-new-repeats-without-a-key.md)
+- [A disk with a last copy does not start once another machine has taken its name](bug-new-replaced-elsewhere.md)
 - [Not a bug. Repair's replacements keep no fallback](bug-new-replacements-without-a-fallback.md)
 - [Bug. One key could take all of a node's requests](bug-new-requests-of-one-key.md)
 - [Bug. Two changes of retention at once lost versions unasked](bug-new-retention-changed-twice.md)

@@ -120,6 +120,8 @@ The routine inventory check, and a crashed store's first, log nothing but shards
 The leader reads a crashed store's last check twice. A write-off costs up to two questions to other nodes for each namespace with nothing there. While two replicas differ on a page and no third decides, the commits that need it are `unavailable`, its fallbacks and
 its raise do not end, and its crashed store stays unchecked. None of it was measured. Nothing on disk changes. `Describe.only_settings` and `Opinion.trouble_sum` are new.
 
+**A cost that a tester of this fix measured.** Over a slow link a long question reaches the voters after later commits, and is put again for up to 6.5 s. One commit of 1,000 copies, 8 of whose sources were being rewritten, took 6.8 s at 20 Mbit/s, against 0.3 s before. At 1 Gbit/s there was no difference, and none was refused.
+
 ## What is left
 
 - **A replica that is alone.** In an outage snapshots and versions are read on one replica's word, as P37 demands, and a group of one voter has no other. Nothing can close that.

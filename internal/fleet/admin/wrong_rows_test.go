@@ -221,8 +221,11 @@ func TestAPackThatTheLeadersRowsLackIsMended(t *testing.T) {
 func TestACommitsStoresAreAskedAboutAPackThatTheLeadersRowsLack(t *testing.T) {
 	r := newOddRigWithout(t, onlyIfUrged, tablePacks)
 	r.eventually("the pack is listed", func() bool {
-		answer, _, _ := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: &pb.ListReferences{Of: pb.ListReferences_OF_ALL}}})
-		return len(answer.GetReferences().GetPacks()) == 1
+		answer, _, err := r.meta.Query(t.Context(), r.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: &pb.ListReferences{Of: pb.ListReferences_OF_ALL}}})
+		if err == nil && len(answer.GetReferences().GetPacks()) != 1 {
+			t.Fatalf("the answer lacks the pack: %v", answer)
+		}
+		return err == nil
 	})
 }
 
