@@ -14,4 +14,5 @@ that holds them for a moment, as those of a resumed upload do. The old versions 
 **Cost.** One more query for a `put` or `sync` with a file over 5 MiB. It reads the layouts while packs are in need, and goes through the files only while some pack is lost.
 If the healing fails, so does the command, before it has applied anything.
 
-**Left.** Other ways to upload do not cut so: a pipe, `cp`, the Python library, and S3 with other parts. The guide names the commands that heal.
+**Left.** Other ways to upload do not cut so: a pipe, `cp`, the Python library, and S3 with other parts. The guide names the commands that heal. To make them do so was not tried.
+`TestALostFileThatCameInPartsDoesNotHealThroughOtherUploads` expects `parts-do-not-heal` of a pipe, `cp` and `PutObject`.

@@ -13,4 +13,29 @@ If the default changes too, old blocks go to the new default as before: a namesp
 **Test.** `TestARaiseReachesTheFilesThatChoseThatScheme` in `internal/metadata/namespace`.
 
 **Cost.** One more pass over the packs for such a raise. A pack does not say whether its commit chose it, so where the copies are raised beyond the stripe, every large block that is kept as copies stays copies.
-A raise that an older format ignored is not made up for, and nor is a chosen scheme taken beyond the default if `--protection` changes in the same command, or if it would give up surviving a zone.
+
+## On too few zones
+
+**How it showed.** With 7 stores in 3 zones, a chosen 2+1 stayed so after `ns set --stripe 5+2`, with health `ok`, also once a fourth zone had joined (P87). And in an `erasure` namespace of 5+2, two chosen copies stayed two after
+`--copies 3`, and `PROTECTION_RISING` never ended.
+
+Found by: an independent tester of the fix.
+
+**Cause.** The pass waited for zones only for the default's schemes. And it left chosen copies to the default's stripe if that was no weaker, even where the zones forbade that stripe.
+
+**Fix.** The pass waits for a raised stripe too, while there are weaker stripes. Copies that cannot go to the stripe take the raised copies.
+
+**Test.** `TestTheRaiseOfAChosenStripeWaitsForAZone` and `TestChosenCopiesRiseThoughTheStripeLacksZones`.
+
+**Cost.** `PROTECTION_RISING` stays until a zone joins or the stripe is lowered.
+
+## Still open
+
+A block can stay weaker than the scheme that its commit chose, with health `ok`, though never weaker than the default:
+
+- if `--protection` changes in the same command as the scheme;
+- if its raised stripe lacks zones, and the default's copies are stronger than its old stripe. It becomes those copies, and nothing then says that it was a stripe;
+- if a format up to 3.10 ignored the raise.
+
+To lower the setting and raise it again mends the first and the last. A pack would have to record its commit's choice, which was not tried.
+`TestAChosenSchemeMayRiseOnlyToTheDefault` expects `chosen-scheme-stays` for the first two. `TestARaiseReachesTheFilesThatChoseThatScheme` shows that an old entry starts no pass.

@@ -142,7 +142,9 @@ def test_a_repeat_leaves_a_later_branch_of_its_name_alone(client, ns):
     assert client.merge_branch(f"{ns}@fix", key="job").version == 1
     theirs = client.create_branch(ns, "fix")
     theirs.put("theirs", b"2")
-    assert client.merge_branch(f"{ns}@fix", key="job").version == 1
+    with pytest.raises(varve.Invalid, match="version 1,"):
+        client.merge_branch(f"{ns}@fix", key="job")
+    assert client.merge_branch(f"{ns}@fix", key="job", branch_id=mine.branch_id).version == 1
     assert client.merge_branch(f"{ns}@fix", branch_id=mine.branch_id).version == 1
     assert pickle.loads(pickle.dumps(mine)).commit().version == 1
     client.delete_branch(f"{ns}@fix", branch_id=mine.branch_id)

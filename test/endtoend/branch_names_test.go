@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -29,7 +30,10 @@ func TestARepeatedMergeOrDeletionLeavesALaterBranchOfItsNameAlone(t *testing.T) 
 	theirs, id := branch("theirs"), fmt.Sprint("--branch-id=", mine.BranchID)
 
 	var byKey, byID client.Outcome
-	c.Varve("branch", "merge", "varve://tiles@fix", "--key", "job").JSON(t, &byKey)
+	if why := c.Varve("branch", "merge", "varve://tiles@fix", "--key", "job").Fails(t, "invalid"); !strings.Contains(why, "version 1,") {
+		t.Errorf("the refusal of a key alone does not name its version: %s", why)
+	}
+	c.Varve("branch", "merge", "varve://tiles@fix", "--key", "job", id).JSON(t, &byKey)
 	c.Varve("branch", "merge", "varve://tiles@fix", id).JSON(t, &byID)
 	byHandle, err := mine.Commit(t.Context(), client.PublishOptions{})
 	if want := (client.Outcome{Version: 1, Replayed: true}); err != nil || byKey != want || byID != want || byHandle != want {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
@@ -69,4 +70,40 @@ func TestALostFileThatCameInPartsHealsThroughPutAndSync(t *testing.T) {
 	if got := head(t, c, "tiles"); got != 6 {
 		t.Errorf("the head is %d, though only the put had anything to change", got)
 	}
+}
+
+func TestALostFileThatCameInPartsDoesNotHealThroughOtherUploads(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 4, ServeArgs: []string{"--txn-ttl", "5m"}})
+	api, u := c.Client(), admin(t, c)
+	for _, name := range []string{"tiles", "backup"} {
+		scene.Create(t, api, name, client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 1}})
+	}
+	first, last := randomBytes(1, 5*mib), randomBytes(2, 2*mib)
+	target, complete := u.beginUpload("/tiles/f", first, last)
+	u.ok("POST "+target, complete)
+	removeCopies(t, c, first)
+	removeCopies(t, c, last)
+	whole := slices.Concat(first, last)
+	lost := func() bool {
+		got, _, err := api.Read(t.Context(), client.Address{Namespace: "tiles", Ref: "v1", Path: "f"}, client.ReadOptions{})
+		if err == nil && !bytes.Equal(got, whole) {
+			t.Fatal("it has the wrong bytes")
+		}
+		return err != nil
+	}
+	harness.Eventually(t, "the loss to be listed", func() error {
+		lost() // That reports it.
+		var files []client.LostFile
+		if c.Varve("lost", "tiles").JSON(t, &files); len(files) != 1 {
+			return fmt.Errorf("they are %v", files)
+		}
+		return nil
+	})
+
+	u.ok("PUT /tiles/by-s3", whole)
+	c.Run(harness.Command{Args: []string{"put", "-", "varve://tiles/by-pipe"}, Stdin: bytes.NewReader(whole)}).OK(t)
+	u.ok("PUT /backup/f", whole)
+	c.Varve("cp", "varve://backup/f", "varve://tiles/by-cp").OK(t)
+	knownbug.Expect(t, "parts-do-not-heal", lost(), "it is still lost after a PutObject, a pipe and a cp of its bytes")
 }

@@ -59,6 +59,11 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 	case !found:
 		return nil
 	case commit.BranchId == 0 && slices.Contains(used.Branches, name) && !s.isRerun(fate, used):
+		if fate.Lease != 0 {
+			// It is a repeat, or it means the open branch. Success would be false of the second, and a merge of the first.
+			return failed(errs.New(errs.Invalid, "the idempotency key %q was answered with version %d, for an earlier branch %q; "+
+				"the branch that is now open under that name has not been merged", key, used.Version, name))
+		}
 		if len(options.KeyDigest) > 0 {
 			return s.replay(key, compared(options, nil))
 		}

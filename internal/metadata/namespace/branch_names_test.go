@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -53,6 +54,16 @@ func (b *rig) wantReplay(result *pb.Result, version uint64) {
 	}
 }
 
+// wantKeysVersion expects version 1: as a replay, or in a refusal if the later branch is open, since it may be the one that is meant.
+func (b *rig) wantKeysVersion(result *pb.Result) {
+	b.t.Helper()
+	if b.locate("work", "theirs").Error != nil {
+		b.wantReplay(result, 1)
+	} else if b.wantCode(result.Error, errs.Invalid); !strings.Contains(result.Error.Message, "version 1,") || strings.Contains(result.Error.Message, "new key") {
+		b.t.Fatalf("the refusal is %v", result.Error)
+	}
+}
+
 // eachLaterBranch runs a test for each thing that can become of the next branch of the name. That must be left
 // alone, beside so many files that the test itself has merged.
 func eachLaterBranch(t *testing.T, files uint64, test func(b *rig, later func())) {
@@ -80,7 +91,7 @@ func TestAKeyedMergeIsRepeatedWhateverHasBecomeOfItsName(t *testing.T) {
 			b.machine.pieceWork = work
 			b.wantVersion(b.mergeAs("job", 0), 1)
 			later()
-			b.wantReplay(b.mergeAs("job", 0), 1)
+			b.wantKeysVersion(b.mergeAs("job", 0))
 		})
 	}
 }
@@ -91,8 +102,37 @@ func TestAKeyKeepsToAVersionThatItsMergeOnlyFound(t *testing.T) {
 		b.wantVersion(b.mergeAs("", 0), 1)
 		b.wantReplay(b.mergeAs("job", 0), 1)
 		later()
-		b.wantReplay(b.mergeAs("job", 0), 1)
+		b.wantKeysVersion(b.mergeAs("job", 0))
 	})
+}
+
+func TestAKeyedMergeDoesNotSucceedAndLeaveItsNamesBranchOpen(t *testing.T) {
+	for name, c := range map[string]struct{ firstKey, path string }{
+		"a key that is used again":       {"job", "theirs"},
+		"a key that came too early":      {"", "theirs"},
+		"the same changes after the key": {"", "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			b.branchWith("a")
+			b.wantVersion(b.mergeAs(c.firstKey, 0), 1)
+			b.wantReplay(b.mergeAs("job", 0), 1)
+			id := b.branchWith(c.path)
+			b.wantCode(b.mergeAs("job", 0).Error, errs.Invalid)
+			b.wantVersion(b.mergeAs("its own", id), 2)
+		})
+	}
+}
+
+func TestAKeyAloneCannotTellARepeatFromALaterBranchsMerge(t *testing.T) {
+	b := newRig(t)
+	b.branchWith("a")
+	b.wantVersion(b.mergeAs("job", 0), 1)
+	b.branchWith("theirs")
+	refused := b.mergeAs("job", 0).Error.GetCode() == errs.Invalid
+	knownbug.Expect(t, "branch-by-key-alone", refused, "a repeat is refused while a later branch is open")
+	b.wantVersion(b.deleteBranch(0), 0)
+	knownbug.Expect(t, "branch-by-key-alone", b.mergeAs("job", 0).Outcome.GetVersion() == 1, "a key that is used again for a deleted branch gets its old version")
 }
 
 func TestAMergeOrADeletionWithAnIDKeepsToItsBranch(t *testing.T) {

@@ -43,7 +43,7 @@ func (s step) raiseChosen(before, after *varvepb.Settings) {
 func chosenInstead(h *pb.Header, stores *stores, had, owed *block.Scheme) *block.Scheme {
 	var own *block.Scheme
 	switch copies, stripe := h.Settings.GetCopies(), h.Settings.GetStripe(); {
-	case h.RaisesCopies && had.GetData() == 1 && copies.GetParity() > owed.GetParity():
+	case h.RaisesCopies && had.GetData() == 1 && (copies.GetParity() > owed.GetParity() || stores.exposes(had, owed)):
 		own = copies
 	case h.RaisesStripes && had.GetData() > 1 && stripe.GetParity() >= owed.GetParity():
 		own = stripe
@@ -88,9 +88,13 @@ func stronger(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *bl
 }
 
 // awaitsZones goes by the packs' schemes alone, and takes any of them to have blocks of every size.
-func awaitsZones(rows *tables.Reader, settings *varvepb.Settings, stores *stores) bool {
+func awaitsZones(rows *tables.Reader, h *pb.Header, stores *stores) bool {
 	return slices.ContainsFunc(storedSchemes(rows), func(had *block.Scheme) bool {
-		return slices.ContainsFunc(block.SchemesInUse(settings), func(owed *block.Scheme) bool {
+		schemes := block.SchemesInUse(h.Settings)
+		if h.RaisesStripes && had.GetData() > 1 {
+			schemes = append(schemes, h.Settings.GetStripe())
+		}
+		return slices.ContainsFunc(schemes, func(owed *block.Scheme) bool {
 			return owed.GetParity() > had.GetParity() && stores.exposes(had, owed)
 		})
 	})
@@ -111,7 +115,7 @@ func strongerInPass(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint3
 func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	stores, from := loadStores(s.rows), s.Weak
 	allBack := stores.withNoneWrittenOff()
-	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, TroubleIndex: h.TroubleIndex, AwaitsZones: awaitsZones(s.rows, h.Settings, &stores)}
+	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, TroubleIndex: h.TroubleIndex, AwaitsZones: awaitsZones(s.rows, h, &stores)}
 	packs := s.rows.Scan(packKey(from.Pack), tables.After(tableKey(tablePacks)))
 	defer packs.Close()
 	for ; packs.Valid() && found.Next == nil; packs.Next() {

@@ -1,9 +1,11 @@
 package namespace
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -57,4 +59,59 @@ func TestARaiseReachesTheFilesThatChoseThatScheme(t *testing.T) {
 			}
 		})
 	}
+}
+
+// raisedAfterChoice has one block, whose commit chose its protection, and then new settings. With its four zones, 7+2 does not survive one.
+func raisedAfterChoice(t *testing.T, settings *varvepb.Settings, chosen string, raise *varvepb.Settings) *rig {
+	b, had := rigWith(t, openTables(t), 7, settings), block.SchemeFor(settings, chosen, 1)
+	command := b.request(nine()[:block.Width(had)], put("a", "x"))
+	command.GetCommit().Protection, command.GetCommit().Packs[0].Scheme = chosen, had
+	b.wantVersion(b.apply(command), 1)
+	b.wantVersion(b.applyNew(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: raise}}), 1)
+	return b
+}
+
+// owed returns what the pass would make of the one block, or "", and whether it would then wait for zones.
+func (b *rig) owed() (scheme string, awaitsZones bool) {
+	answer := b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{}}}})
+	b.wantCode(answer.Error, "")
+	for _, s := range answer.Weak.GetSchemes() {
+		scheme += fmt.Sprintf("%d+%d", s.GetData(), s.GetParity())
+	}
+	return scheme, answer.Weak.GetAwaitsZones()
+}
+
+func withSchemes(protection string, copies, data, parity uint32) *varvepb.Settings {
+	return &varvepb.Settings{Protection: &protection, Copies: &block.Scheme{Data: 1, Parity: copies - 1}, Stripe: &block.Scheme{Data: data, Parity: parity}}
+}
+
+func TestTheRaiseOfAChosenStripeWaitsForAZone(t *testing.T) {
+	b := raisedAfterChoice(t, withSchemes(block.Replicated, 2, 2, 1), block.Erasure, withSchemes(block.Replicated, 2, 7, 2))
+	if scheme, waits := b.owed(); scheme != "" || !waits {
+		t.Fatalf("with too few zones it is owed %q, and the pass waits: %t", scheme, waits)
+	}
+	b.news(13, func(s *pb.Store) { s.Zone = "fifth" })
+	if scheme, waits := b.owed(); scheme != "7+2" || waits {
+		t.Fatalf("with another zone it is owed %q, and the pass waits: %t", scheme, waits)
+	}
+}
+
+func TestChosenCopiesRiseThoughTheStripeLacksZones(t *testing.T) {
+	b := raisedAfterChoice(t, withSchemes(block.Erasure, 2, 7, 2), block.Replicated, withSchemes(block.Erasure, 3, 7, 2))
+	if scheme, _ := b.owed(); scheme != "1+2" {
+		t.Fatalf("it is owed %q", scheme)
+	}
+}
+
+func TestAChosenSchemeMayRiseOnlyToTheDefault(t *testing.T) {
+	b := raisedAfterChoice(t, withSchemes(block.Erasure, 2, 2, 1), block.Erasure, withSchemes(block.Replicated, 2, 3, 3))
+	scheme, waits := b.owed()
+	knownbug.Expect(t, "chosen-scheme-stays", scheme == "" && !waits, "a chosen 2+1 stays when the stripe becomes 3+3 and the default changes with it")
+
+	b = raisedAfterChoice(t, withSchemes(block.Replicated, 3, 2, 1), block.Erasure, withSchemes(block.Replicated, 3, 9, 3))
+	for _, node := range []uint32{4, 8, 12} {
+		b.news(node, func(s *pb.Store) { s.Zone = "1" })
+	}
+	scheme, _ = b.owed()
+	knownbug.Expect(t, "chosen-scheme-stays", scheme == "1+2", "a chosen stripe that lacks zones for 9+3 becomes three copies, which are owed no more")
 }
