@@ -101,3 +101,8 @@ alone, crowded, frozen for 150 to 200 ms at a time, and some under the race dete
 
 Once, in a loop of thousands of foundings on overloaded cores, `Init` was refused because "members of cluster … have been calling it". The node was right.
 By reading, a stopping node of `internal/node`'s rig freed its port before its site stopped routing calls there, so another test's new node could get both. The site now forgets the port first. It was not seen again, before or after, so the cause is likely and not shown.
+
+## A run that was starved by mistake
+
+A full run of ef81ffc failed five tests under the race detector, with "no leader", "no answer came", a cancelled request, or a wait that ran out: `TestALargeCommitGetsNoVersionUnlessItsFoldLeavesRoomForDeleting`, `TestANodeThatTheRootHasDoneWithoutIsRemoved`, `TestAnImageOfACleanStopDoesNotHideARunThatOnlyItsGroupSaw`, `TestNoReferenceIsPublishedToABlockThatHasRottedUnseen` and `TestRollbacksEndUnderSteadyWriters`.
+It had been pinned to four cores by mistake, which it shared with a second full run, the simulation and six promise checks, at a load of up to 400. That is the likely cause; the failures were not looked into one by one. All four were stopped and begun again on the whole machine, and no test was changed.

@@ -79,6 +79,10 @@ Now only a write that has a freeze passes, and one that waits gets none.
 
 Nothing keeps waiting writes in order, and in the last of those one copy waited for the whole run.
 
+## What a merge that is overtaken costs
+
+A tester of that fix measured it. Such merges wait among the large commits, at about 32 a second, and do not give way to a copy that holds its source's writers. Beside 16 branches that were merged while they were written to, their median rose from 0.06 to 0.45 s, and 12 of 28 plain HTTP copies from `~0` of the file that they all change were `unavailable`, where none had been. `varve cp` never failed. A writer that races such a merge may get `conflict` where it got `not_found`.
+
 ## A large move was refused for a write to another folder
 
 **How it showed.** Two users each moved a large folder of their own within one branch, on slow stores. One was refused after a minute, since "other writes change its source". Nobody wrote there.

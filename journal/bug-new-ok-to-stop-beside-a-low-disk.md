@@ -26,3 +26,8 @@ Found by: an independent tester of that fix.
 **Test.** `TestAGroupIsNotFullAlreadyBecauseAVoterWithRoomLags` in `internal/fleet/admin`.
 
 **Cost.** A silent voter counts as having room too. So a group of five with two low voters and a silent one may hold up a stop that would make nothing worse.
+
+## A needless no
+
+**Found by** a tester of the last fix. With one voter low and another dead, `ok-to-stop` refused every node, also those without a replica of that namespace, since the dead voter now counted as leaving and not as full.
+A group is now asked about its room only if the stop takes one of its running voters. `TestAGroupIsNotFullAlreadyBecauseAVoterWithRoomLags` shows it. It costs nothing.

@@ -6,7 +6,7 @@
 
 **Cause.** A write of over 1,000 changes goes in parts, and each goes to the branch that has the name then.
 
-**Fix.** The Go and Python libraries ask for the branch's ID before the first part and after the last. If it is gone or another, the write is `unknown`, as when a later part fails. The later parts are then in the new branch, as any write to its name would be.
+**Fix.** The Go and Python libraries ask for the branch's ID before the first part and after the last. If it is gone or another, the write is `unknown`, as when a later part fails. The later parts are then in the new branch, as any write to its name would be. A tester of the fix found that a branch of a later namespace of the same name can have the same ID, so in Python both questions are now held to one namespace, as they are in Go. Python's later parts may still be written there, which is then `Unknown`.
 
 **Tests.** `TestAWriteInPartsNoticesThatItsBranchWasMadeAnew`, and `test_a_write_in_parts_notices_that_its_branch_was_made_anew`.
 

@@ -90,8 +90,10 @@ def test_one_open_file_gives_each_of_its_paths_the_same_bytes(client, ns, fs, tm
         with pytest.raises(varve.Invalid, match="one open file"):
             fs.pipe({f"{ns}/c": content, f"{new_namespace(client)}/c": content})
         content.read(1)
-        client.publish(ns, [Put("a", content), Put("b", content)], workers=2)
-    assert contents(client, ns) == {"a": b"ello", "b": b"ello"}
+        # A pipe that gives nothing more may as well have gone on to an empty part.
+        with pytest.raises(varve.Invalid, match="used up") if kind == "pipe" else contextlib.nullcontext():
+            client.publish(ns, [Put("a", content), Put("b", content)], workers=2)
+    assert contents(client, ns) == ({} if kind == "pipe" else {"a": b"ello", "b": b"ello"})
 
 
 def test_a_pin_that_counts_back_from_a_version_or_a_snapshot_is_held(client):
@@ -287,17 +289,21 @@ def test_a_file_is_read_from_where_it_stood_for_each_put(client, ns):
     assert contents(client, ns) == {"whole": b"headbody", "body": b"body"}
 
 
-def test_a_write_in_parts_notices_that_its_branch_was_made_anew(client, ns):
+@pytest.mark.parametrize("with_its_namespace", [False, True])
+def test_a_write_in_parts_notices_that_its_branch_was_made_anew(client, ns, with_its_namespace):
     client.create_branch(ns, "work")
     puts, plain = [Put(str(i), b"") for i in range(1001)], varve.transfers.Publish
 
     def after_a_reset(session, to, part, *rest):
         if len(part) == 1:
             client.delete_branch(f"{ns}@work")
+            if with_its_namespace:
+                client._session.change("", "DeleteNamespace", {"name": ns}, "")
+                client.create_namespace(ns)
             client.create_branch(ns, "work")
         return plain(session, to, part, *rest)
 
-    with pytest.MonkeyPatch.context() as patch, pytest.raises(varve.Unknown, match="another branch"):
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(varve.Unknown, match="part of the write"):
         patch.setattr(varve.transfers, "Publish", after_a_reset)
         client.publish(f"{ns}@work", puts)
     client.publish(f"{ns}@work", puts)

@@ -130,6 +130,13 @@ func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool
 	return 2*working > len(leader.GetVoters())
 }
 
+// crampedBy reports whether a stop would cost a group its room. One that takes none of its running voters changes nothing.
+func (t turnout) crampedBy(group uint64, stopping map[uint32]bool) bool {
+	stops := func(voter uint64) bool { return stopping[peerOf(voter).Node] && t.answered[peerOf(voter).Node] }
+	return slices.ContainsFunc(t.leader(group).GetVoters(), stops) &&
+		!t.keepsRoom(group, func(node uint32) bool { return stopping[node] || !t.answered[node] })
+}
+
 // keepsRoom reports whether a group would still take what it takes now. It does not hold it against a stop that the group is full already.
 func (t turnout) keepsRoom(group uint64, leaves func(node uint32) bool) bool {
 	voters := t.leader(group).GetVoters()

@@ -88,6 +88,12 @@ func TestAGroupIsNotFullAlreadyBecauseAVoterWithRoomLags(t *testing.T) {
 	if said.keepsRoom(group, lagging) {
 		t.Error("the only follower with room may stop")
 	}
+	said.answered = map[uint32]bool{1: true, 2: true, 4: true}
+	for node, cramps := range map[uint32]bool{1: true, 3: false, 4: false} {
+		if said.crampedBy(group, map[uint32]bool{node: true}) != cramps {
+			t.Errorf("beside a low voter and a dead one, the stop of node %d is judged wrongly", node)
+		}
+	}
 	if said.low[1] = true; !said.keepsRoom(group, lagging) {
 		t.Error("a group that is full already is held against a stop")
 	}

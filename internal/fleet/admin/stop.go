@@ -67,7 +67,7 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	var stalled, cramped []string
 	for _, g := range groups(m) {
 		works := t.keepsMajority(g.id, away)
-		stalled, cramped = appendIf(!works, stalled, g.name), appendIf(works && !t.keepsRoom(g.id, away), cramped, g.name)
+		stalled, cramped = appendIf(!works, stalled, g.name), appendIf(works && t.crampedBy(g.id, stopping), cramped, g.name)
 	}
 	why.addIfAny("groups would lack a majority of voters that keep pace and are not in recovery", stalled)
 	why.addIfAny("groups would refuse writes, since they would depend on voters whose disks are full or nearly so", cramped)

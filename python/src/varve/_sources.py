@@ -98,8 +98,8 @@ def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
         # A pipe can be read only once, and a retry needs it again.
         spool = spools.enter_context(tempfile.SpooledTemporaryFile(SPOOL_BYTES))  # noqa: SIM115
         shutil.copyfileobj(content, spool)
-        if spool.tell():
-            opened.pop(given, None)  # It has gone on to other contents. If it gives nothing more, those that it gave are meant.
+        if opened.pop(given, None) and not spool.tell():
+            raise Invalid(f"the stream of {put.path!r} was given before, and is used up; give its bytes, or b'' if it is empty")
         spool.seek(0)
         content = spool
     content, lock = opened.setdefault(given, (content, threading.Lock()))

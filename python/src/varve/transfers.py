@@ -6,6 +6,7 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor
 from functools import partial
 
 from ._publish import Publish
+from ._same import Same
 from ._session import Session
 from ._sources import Item
 from .address import Address
@@ -48,7 +49,8 @@ class Transfer:
             _check_apart(items)
         written, doubts = [], []
         # Each part goes to the branch that has the name then.
-        branch = self._branch_id(to) if len(parts) > 1 and to.named else None
+        same = Same()
+        branch = self._branch_id(to, same) if len(parts) > 1 and to.named else None
 
         def write_part(part: Sequence[Item]) -> None:
             try:
@@ -59,7 +61,7 @@ class Transfer:
 
         try:
             self.run([partial(write_part, part) for part in parts])
-            if branch is not None and self._branch_id(to) != branch:
+            if branch is not None and self._branch_id(to, same) != branch:
                 raise Conflict("its name has been given to another branch meanwhile")
         except VarveError as error:
             if len(parts) == 1 or not (written or doubts):
@@ -67,8 +69,10 @@ class Transfer:
             # Every other error promises that nothing was applied.
             raise Unknown(f"part of the write may be in {to.ref} ({error}); write it all again, or abort") from error
 
-    def _branch_id(self, at: Address) -> str:
+    def _branch_id(self, at: Address, same: Same) -> str:
         renewed = self._session.query(at.namespace, "RenewTransaction", {"namespace": at.namespace, "transaction": at.ref})
+        # A later namespace of this name may have given the same ID. Only a read says which one has answered.
+        self._session.query(at.namespace, "List", {"namespace": at.namespace, "ref": at.ref, "prefix": "/"}, same)
         return str(renewed.get("branch_id"))
 
     def run(self, tasks: Sequence[Callable[[], object]], most_at_once: int | None = None) -> None:
