@@ -308,6 +308,7 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [New bug. Builds that apply one log differently had one format](bug-new-upgrade-from-2-10.md)
 - [New bug. One multipart upload is committed twice](bug-new-upload-completed-twice.md)
 - [New bug. A job that dies publishes half files if warnings are errors](bug-new-warnings-as-errors-publish-halves.md)
+- [New bug. A node that restarts with room is still taken to be full](bug-new-word-of-a-dead-process.md)
 - [Bug new. A leader piled up 40 s of work for its followers before it held anything back](bug-new-work-piled-up.md)
 - [Bug. One root replica's word erased a namespace](bug-new-wrong-root.md)
 - [Bug. Transactions that filled the cap with small files waited for each other for ever](bug-new-youngest-never-told.md)

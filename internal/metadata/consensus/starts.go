@@ -206,3 +206,6 @@ func (r *replica) recoverIfOvertaken() {
 	r.wake()
 	r.beginRecovery()
 }
+
+// StartOf returns the number of a peer's latest start that is known here, or 0.
+func (h *Host) StartOf(peer transport.Peer) uint64 { return h.starts.of(peer) }

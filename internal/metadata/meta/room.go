@@ -38,13 +38,20 @@ type room struct {
 	short, measuring atomic.Bool
 	// lastAvailable is what the last measure found, or 0 if it failed.
 	lastAvailable atomic.Uint64
-	// others has, for each node that says it is short, until when that is believed. anyOther is set once one has.
-	others   sync.Map // uint32 → time.Time
+	// others has, for each node that says it is short, its last word. anyOther is set once one has.
+	others   sync.Map // uint32 → shortWord
 	anyOther atomic.Bool
 
 	// deleting has what it would write to delete all of each group's files, and allDeleting their sum.
 	deleting    sync.Map // uint64 → uint64
 	allDeleting atomic.Uint64
+}
+
+// shortWord is believed for a while, and only of the process that sent it. The next would not take it back, since it never said it.
+type shortWord struct {
+	until time.Time
+	from  transport.Peer
+	start uint64
 }
 
 // admitToRoom refuses a command that adds files while room is short.
@@ -67,7 +74,7 @@ func (s *Server) shortOfRoom(group uint64) bool {
 	short, roomy := 0, 0
 	for _, voter := range status.Voters {
 		node := voter.Peer().Node
-		if s.room.saysShort(node) {
+		if s.room.saysShort(node, s.host.StartOf) {
 			short++
 		} else if voter == status.Self || !s.net.Suspect(node) {
 			roomy++
@@ -81,12 +88,13 @@ func (s *Server) LowOnRoom(node uint32) bool {
 	if node == s.net.Self().Node {
 		return s.room.short.Load()
 	}
-	return s.room.saysShort(node)
+	return s.room.saysShort(node, s.host.StartOf)
 }
 
-func (r *room) saysShort(node uint32) bool {
-	until, told := r.others.Load(node)
-	return told && time.Now().Before(until.(time.Time))
+func (r *room) saysShort(node uint32, startOf func(transport.Peer) uint64) bool {
+	said, _ := r.others.Load(node)
+	word, told := said.(shortWord)
+	return told && time.Now().Before(word.until) && (word.start == 0 || startOf(word.from) == word.start)
 }
 
 // outgrewMeasure reports whether a group has come to owe too much since the disk was measured. A check may end before the next measure.
@@ -150,7 +158,7 @@ func (s *Server) tellShort(short bool) {
 
 func (s *Server) handleShort(from transport.Peer, word []byte, reply transport.Reply) {
 	if slices.Equal(word, []byte{1}) {
-		s.room.others.Store(from.Node, time.Now().Add(toldLife))
+		s.room.others.Store(from.Node, shortWord{time.Now().Add(toldLife), from, s.host.StartOf(from)})
 		s.room.anyOther.Store(true)
 	} else {
 		s.room.others.Delete(from.Node)
