@@ -105,4 +105,10 @@ By reading, a stopping node of `internal/node`'s rig freed its port before its s
 ## A run that was starved by mistake
 
 A full run of ef81ffc failed five tests under the race detector, with "no leader", "no answer came", a cancelled request, or a wait that ran out: `TestALargeCommitGetsNoVersionUnlessItsFoldLeavesRoomForDeleting`, `TestANodeThatTheRootHasDoneWithoutIsRemoved`, `TestAnImageOfACleanStopDoesNotHideARunThatOnlyItsGroupSaw`, `TestNoReferenceIsPublishedToABlockThatHasRottedUnseen` and `TestRollbacksEndUnderSteadyWriters`.
-It had been pinned to four cores by mistake, which it shared with a second full run, the simulation and six promise checks, at a load of up to 400. That is the likely cause; the failures were not looked into one by one. All four were stopped and begun again on the whole machine, and no test was changed.
+It had been pinned to four cores by mistake, which it shared with a second full run, the simulation and six promise checks, at a load of up to 400. That is the likely cause; the failures were not looked into one by one. All four were stopped and begun again on the whole machine, and no test was changed for it.
+
+## A removal that had succeeded
+
+`TestANodeThatTheRootHasDoneWithoutIsRemoved` failed again in a full run of 9aa2a55, on a crowded machine: "still waiting until the other is removed". Its log shows the root going on without that node.
+Without a root, a removal spends about 8 of the test's 10 s on its checks. If the rest is not enough, the call is `unknown` and the root's nodes finish the removal, as they should. Every later call is then rightly `not_found`, and the test waited for a success.
+It now also takes `not_found`, but only after an `unknown`, and only if the map shows the node removed. No limit has changed.

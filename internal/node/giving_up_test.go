@@ -35,7 +35,18 @@ func TestANodeThatTheRootHasDoneWithoutIsRemoved(t *testing.T) {
 			if fate == "returns" {
 				o.run(other)
 			} else {
-				o.await("the other is removed", func() bool { return remove(other.Name) == nil })
+				// A call whose answer comes too late has its effect all the same, and the next then finds no such member.
+				unanswered := false
+				o.await("the other is removed", func() bool {
+					err := remove(other.Name)
+					t.Logf("the second removal: %v", err)
+					if unanswered && client.Code(err) == client.NotFound {
+						record := o.mapAt(via).NodeNamed(other.Name)
+						return o.mapAt(via).Epoch() > 0 && (record == nil || record.Removed)
+					}
+					unanswered = unanswered || client.Code(err) == client.Unknown
+					return err == nil
+				})
 			}
 			o.await("the first is no member", func() bool {
 				m := o.mapAt(via)
