@@ -111,4 +111,4 @@ It had been pinned to four cores by mistake, which it shared with a second full 
 
 `TestANodeThatTheRootHasDoneWithoutIsRemoved` failed again in a full run of 9aa2a55, on a crowded machine: "still waiting until the other is removed". Its log shows the root going on without that node.
 Without a root, a removal spends about 8 of the test's 10 s on its checks. If the rest is not enough, the call is `unknown` and the root's nodes finish the removal, as they should. Every later call is then rightly `not_found`, and the test waited for a success.
-It now also takes `not_found`, but only after an `unknown`, and only if the map shows the node removed. No limit has changed.
+It now also takes `not_found`, but only after an `unknown`, and only if the map shows the node removed. No limit has changed. With the time cut to 8.8 s, for a trial, just that happened.

@@ -6,8 +6,8 @@
 
 **Cause.** A node's word that it is short of room is believed for 3 s, or until it takes it back. A new process never said it, and so does not.
 
-**Fix.** The word counts only while the node's start is the one in which it was heard.
+**Fix.** The word counts only while the node's start is the one in which it was heard. At first that left out a node's very first start, which a tester of the fix showed on real processes.
 
 **Tests.** That seed, and `TestANodesWordThatItIsShortOfRoomEndsWithItsProcess`.
 
-**Cost.** None.
+**Cost.** By reading, a node that restarts and is still short can count as having room for half a second, until it says so again.

@@ -94,7 +94,7 @@ func (s *Server) LowOnRoom(node uint32) bool {
 func (r *room) saysShort(node uint32, startOf func(transport.Peer) uint64) bool {
 	said, _ := r.others.Load(node)
 	word, told := said.(shortWord)
-	return told && time.Now().Before(word.until) && (word.start == 0 || startOf(word.from) == word.start)
+	return told && time.Now().Before(word.until) && startOf(word.from) == word.start
 }
 
 // outgrewMeasure reports whether a group has come to owe too much since the disk was measured. A check may end before the next measure.
