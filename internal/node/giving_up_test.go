@@ -41,8 +41,9 @@ func TestANodeThatTheRootHasDoneWithoutIsRemoved(t *testing.T) {
 					err := remove(other.Name)
 					t.Logf("the second removal: %v", err)
 					if unanswered && client.Code(err) == client.NotFound {
-						record := o.mapAt(via).NodeNamed(other.Name)
-						return o.mapAt(via).Epoch() > 0 && (record == nil || record.Removed)
+						m := o.mapAt(via)
+						record := m.NodeNamed(other.Name)
+						return m.Epoch() > 0 && (record == nil || record.Removed)
 					}
 					unanswered = unanswered || client.Code(err) == client.Unknown
 					return err == nil
