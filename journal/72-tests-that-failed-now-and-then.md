@@ -112,3 +112,8 @@ It had been pinned to four cores by mistake, which it shared with a second full 
 `TestANodeThatTheRootHasDoneWithoutIsRemoved` failed again in a full run of 9aa2a55, on a crowded machine: "still waiting until the other is removed". Its log shows the root going on without that node.
 Without a root, a removal spends about 8 of the test's 10 s on its checks. If the rest is not enough, the call is `unknown` and the root's nodes finish the removal, as they should. Every later call is then rightly `not_found`, and the test waited for a success.
 It now also takes `not_found`, but only after an `unknown`, and only if the map shows the node removed. No limit has changed. With the time cut to 8.8 s, for a trial, just that happened.
+
+## Foundings beside six promise checks
+
+A full run of b95218f failed three tests of `internal/node` within the same seconds, all in their set-up, with "still waiting until 5 nodes have settled". Their logs show the root growing step by step, at seconds a step, and leaders stepping down for want of answers.
+Six promise checks were running beside it, at a load in the hundreds, while that package is meant to run alone. No test was changed.
