@@ -189,7 +189,10 @@ func TestAnOperatorSeesANodeDieAndRepairFinish(t *testing.T) {
 
 	c.Kill(c.Names()[0])
 	b.await(`$("#stale").hidden`, "false")
+	b.want(`[...new Set($$("#health, .node .chip").map(c => c.innerText))] + $$(".ok, .up").length`, "unknown0")
 	b.look("cluster-unreachable")
+	b.leave(`$("#stale a").click()`)
+	b.await(`$("[data-node=`+c.Names()[0]+`] .chip")?.innerText ?? location.reload()`, "down")
 }
 
 // "At once" is checked as work, which a busy machine does not change: a page is one short listing.

@@ -54,27 +54,6 @@ func (v *visit) log() error {
 	return v.show("log", log)
 }
 
-func (v *visit) diff() error {
-	from, err := v.cursor()
-	if err != nil {
-		return err
-	}
-	fromRef := strings.TrimSpace(v.Value("from"))
-	if fromRef == "" {
-		return v.show("diff", nil)
-	}
-	diff, err := call[varvepb.DiffResponse](v, "Diff", &varvepb.DiffRequest{
-		Namespace: v.Namespace, FromRef: fromRef, ToRef: v.Ref, Prefix: v.Path, From: from, Limit: pageRows,
-	})
-	if err != nil {
-		return err
-	}
-	return v.show("diff", struct {
-		*varvepb.DiffResponse
-		From, To string
-	}{diff, steady(fromRef, diff.FromVersion), v.Steady(diff.ToVersion)})
-}
-
 func (v *visit) cursor() ([]byte, error) {
 	from, err := base64.RawURLEncoding.DecodeString(v.Value("page"))
 	if err != nil {

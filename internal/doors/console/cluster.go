@@ -21,6 +21,17 @@ func (p clusterPage) NodesIn(zone string) []*varvepb.Node {
 	return slices.DeleteFunc(slices.Clone(p.Nodes), func(node *varvepb.Node) bool { return node.Zone != zone })
 }
 
+// OtherGateways returns, for each zone, a gateway that is up and is not at this address. The page names them if its own node dies.
+func (p clusterPage) OtherGateways(address string) (others []*varvepb.Node) {
+	for _, node := range p.Nodes {
+		named := slices.ContainsFunc(others, func(other *varvepb.Node) bool { return other.Zone == node.Zone })
+		if !named && node.Address != address && p.State(node) == "up" && slices.Contains(node.Roles, "gateway") {
+			others = append(others, node)
+		}
+	}
+	return others
+}
+
 // State is one word for a node.
 func (p clusterPage) State(node *varvepb.Node) string {
 	switch {

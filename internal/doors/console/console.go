@@ -45,6 +45,7 @@ func New(api http.Handler, guard *access.Guard) http.Handler {
 		"GET ns/{name}/download":  (*visit).download,
 		"GET ns/{name}/log":       (*visit).log,
 		"GET ns/{name}/diff":      (*visit).diff,
+		"GET ns/{name}/commit":    (*visit).commit,
 		"GET ns/{name}/snapshots": (*visit).snapshots,
 		"POST ns/{name}/pin":      (*visit).pin,
 		"GET ns/{name}/cite":      (*visit).cite,
@@ -116,6 +117,9 @@ func checkConditions(r *http.Request) error {
 
 // Value returns a field of the query or the form.
 func (v *visit) Value(name string) string { return v.r.Form.Get(name) }
+
+// Host returns the address at which the visitor has reached this node.
+func (v *visit) Host() string { return v.r.Host }
 
 // Link returns the address of one of the namespace's pages, with those of the names and values that are not empty.
 // One that rests on a version's number or on an earlier page, and the form that pins, mean this namespace and no successor.

@@ -36,7 +36,6 @@ var (
 			"number":  formatNumber,
 			"count":   count,
 			"version": names.VersionRef,
-			"before":  func(version uint64) string { return names.VersionRef(version - 1) },
 			"cursor":  base64.RawURLEncoding.EncodeToString,
 			"after":   strings.TrimPrefix,
 			"folder":  isFolder,

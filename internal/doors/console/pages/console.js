@@ -10,7 +10,7 @@ for (const button of document.querySelectorAll("[data-copy]")) {
 }
 
 // The plots' history lives in this tab alone, so that no node keeps any.
-const pollMs = 2000, leastSpanMs = 60e3, spanMs = 600e3;
+const pollMs = 2000, lateMs = 8000, leastSpanMs = 60e3, spanMs = 600e3;
 let samples = [];
 
 function add(svg, name, attributes, text) {
@@ -51,18 +51,28 @@ function takeSample() {
   plotAll();
 }
 
+// Old figures may stay, with their time, but nothing may go on saying that the cluster is well.
+function showUnknown(why) {
+  for (const chip of document.querySelectorAll("#health, .node .chip")) Object.assign(chip, {className: "chip", textContent: "unknown"});
+  const stale = document.getElementById("stale"), others = document.getElementById("gateways").cloneNode(true);
+  stale.textContent = `This node gives no status (${why}). The figures are from ${new Date(samples.at(-1).at).toLocaleTimeString()}.`;
+  if (others.children.length) stale.append(" Ask another gateway:", ...others.childNodes);
+  stale.hidden = false;
+}
+
 async function refresh() {
-  const stale = document.getElementById("stale");
+  const late = setTimeout(showUnknown, lateMs, "no answer yet");
   try {
     const reply = await fetch(location.pathname, {signal: AbortSignal.timeout(20e3)});
     const fresh = new DOMParser().parseFromString(await reply.text(), "text/html");
     if (!reply.ok) throw new Error(fresh.querySelector("[role=alert]")?.textContent ?? reply.statusText);
     for (const id of ["summary", "zones"]) document.getElementById(id).replaceWith(fresh.getElementById(id));
     takeSample();
-    stale.hidden = true;
+    document.getElementById("stale").hidden = true;
   } catch (failure) {
-    stale.textContent = `This node gives no status (${failure.message}). What you see is from ${new Date(samples.at(-1).at).toLocaleTimeString()}.`;
-    stale.hidden = false;
+    showUnknown(failure.message);
+  } finally {
+    clearTimeout(late);
   }
 }
 

@@ -1,0 +1,144 @@
+package console
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// comparison is one page of the files that differ.
+type comparison struct {
+	*varvepb.DiffResponse
+	From, To string
+	// Branch says that To is a branch or a transaction, and From its base.
+	Branch bool
+	// Conflicts says what other commits have done since the base, for the paths of this page that they have changed too.
+	Conflicts map[string]string
+}
+
+// diff compares two versions. A branch does not follow the newest version, so against anything but its base it would seem to undo
+// the commits of others.
+func (v *visit) diff() error {
+	from := strings.TrimSpace(v.Value("from"))
+	for _, ref := range []string{v.Ref, from} {
+		base, isBranch, err := v.baseOf(ref)
+		if err != nil {
+			return err
+		}
+		if isBranch {
+			v.Ref = ref
+			return v.diffBranch(base)
+		}
+	}
+	if from == "" {
+		return v.show("diff", nil)
+	}
+	page, err := v.compare(from)
+	if err != nil {
+		return err
+	}
+	return v.show("diff", page)
+}
+
+// commit shows what one version changed.
+func (v *visit) commit() error {
+	list, err := v.firstFile(v.Ref, "/")
+	if err != nil {
+		return err
+	}
+	v.Ref = v.Steady(list.At)
+	before := names.VersionRef(max(list.At, 1) - 1)
+	if _, err := v.firstFile(before, "/"); errs.Is(err, errs.NotFound) {
+		return v.show("oldest-commit", nil)
+	}
+	page, err := v.compare(before)
+	if err != nil {
+		return err
+	}
+	return v.show("diff", page)
+}
+
+func (v *visit) diffBranch(base uint64) error {
+	page, err := v.compare(names.VersionRef(base))
+	if err != nil {
+		return err
+	}
+	page.Branch, page.Conflicts = true, map[string]string{}
+	for _, d := range page.Differences {
+		list, err := v.firstFile("", d.Path)
+		if err != nil {
+			return err
+		}
+		if list.At == base {
+			break
+		}
+		if exists := len(list.Files) > 0 && list.Files[0].Path == d.Path; exists && list.Files[0].Version > base {
+			page.Conflicts[d.Path] = "written in " + names.VersionRef(list.Files[0].Version)
+		} else if !exists && d.Kind != "added" {
+			page.Conflicts[d.Path] = "deleted since"
+		}
+	}
+	return v.show("diff", page)
+}
+
+func (v *visit) baseOf(ref string) (base uint64, isBranch bool, err error) {
+	if !names.MayTakeWrites(ref) {
+		return 0, false, nil
+	}
+	list, err := v.firstFile(ref, "/")
+	return list.GetAt(), list.GetBranch() || names.IsTransaction(ref), err
+}
+
+// firstFile lists at most one file. No path begins with "/", so that prefix asks only what the ref names.
+func (v *visit) firstFile(ref, prefix string) (*varvepb.ListResponse, error) {
+	return call[varvepb.ListResponse](v, "List", &varvepb.ListRequest{Namespace: v.Namespace, Ref: ref, Prefix: prefix, Recursive: true, Limit: 1})
+}
+
+// compare takes the visit's path as `varve diff` does: for the folder of that name, and the file if there is one.
+func (v *visit) compare(fromRef string) (*comparison, error) {
+	cursor, err := v.cursor()
+	if err != nil {
+		return nil, err
+	}
+	v.Path = strings.TrimLeft(v.Path, "/")
+	folder := v.Path
+	if !isFolder(folder) {
+		folder += "/"
+	}
+	diff, err := call[varvepb.DiffResponse](v, "Diff", &varvepb.DiffRequest{
+		Namespace: v.Namespace, FromRef: fromRef, ToRef: v.Ref, Prefix: folder, From: cursor, Limit: pageRows,
+	})
+	if err != nil {
+		return nil, err
+	}
+	page := &comparison{DiffResponse: diff, From: steady(fromRef, diff.FromVersion), To: v.Steady(diff.ToVersion)}
+	if len(cursor) > 0 || v.Path == "" {
+		return page, nil
+	}
+	if folder != v.Path {
+		file, err := call[varvepb.DiffResponse](v, "Diff", &varvepb.DiffRequest{Namespace: v.Namespace, FromRef: page.From, ToRef: page.To, Prefix: v.Path, Limit: 1})
+		if err != nil {
+			return nil, err
+		}
+		if len(file.Differences) > 0 && file.Differences[0].Path == v.Path {
+			diff.Differences = append(file.Differences, diff.Differences...)
+		}
+	}
+	if len(diff.Differences) == 0 && len(diff.Next) == 0 {
+		err = v.checkExists(page.To, folder)
+	}
+	return page, err
+}
+
+// checkExists keeps a mistyped path from passing for one in which nothing differs.
+func (v *visit) checkExists(ref, folder string) error {
+	inside, folderErr := v.firstFile(ref, folder)
+	named, err := v.firstFile(ref, v.Path)
+	if err = cmp.Or(folderErr, err); err != nil || len(inside.Files)+len(inside.Next) > 0 || len(named.Files) > 0 && named.Files[0].Path == v.Path {
+		return err
+	}
+	return errs.New(errs.NotFound, "neither version has a folder or a file %q", v.Path)
+}
