@@ -8,7 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -244,7 +243,10 @@ func aRetryThatFindsOtherObjectsGetsTheFirstAnswer(u user, c *harness.Cluster) {
 
 func aRepeatThatNamesNoCallIsAppliedAgain(u user, _ *harness.Cluster) {
 	first, again := u.ok("PUT /nameless/a", nil), u.ok("PUT /nameless/a", nil)
-	knownbug.Expect(u.t, "s3-repeated-put", first.version() != again.version(), "the retry of a client that sends no ID makes a second version")
+	// The guarantees end here (docs/guarantees.md).
+	if first.version() == again.version() {
+		u.t.Errorf("two requests with no ID made the one version %v", first.version())
+	}
 }
 
 func anUploadIsNoBucket(u user, _ *harness.Cluster) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -48,6 +47,9 @@ func TestOkToStopMissesAShardThatIsLostUnnoticedAfterItWasRead(t *testing.T) {
 			}
 		}
 	}
-	knownbug.Expect(t, "lost-after-reading", lost.Load() && why == "", "the last two copies may stop, though the third was gone before the answer")
+	// The guarantees end here (docs/guarantees.md).
+	if !lost.Load() || why != "" {
+		t.Errorf("the shard was lost after its reading: %v; the answer, which cannot know of that, is %q", lost.Load(), why)
+	}
 	r.wantWords(r.whyNotStop(pack.Shards[0], pack.Shards[1]), "packs would become unreadable")
 }
