@@ -16,7 +16,7 @@ const (
 	formatsFile = "formats"
 	// dataFormat must rise with the format of any file or row in a node's directory, or of any message between nodes.
 	// That of namespaces' entries counts by itself. The transport's wireVersion must rise with it, if a directory is carried over.
-	dataFormat = 4
+	dataFormat = 5
 	// formerDataFormat and those after it need no conversion: their files and rows read as they are, and their entries apply as they did.
 	formerDataFormat = 2
 )

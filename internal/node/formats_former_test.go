@@ -17,7 +17,7 @@ import (
 )
 
 func TestADirectoryOfTheFormerFormatIsMarkedBeforeItIsOpened(t *testing.T) {
-	for name, data := range map[string]uint32{"2.10": 2, "3.10": 3} {
+	for name, data := range map[string]uint32{"2.10": 2, "3.10": 3, "4.10": 4} {
 		t.Run(name, func(t *testing.T) { wantMarkedBeforeOpened(t, &fleetpb.Formats{Data: data, Entries: 10}) })
 	}
 }
@@ -57,7 +57,7 @@ func wantMarkedBeforeOpened(t *testing.T, former *fleetpb.Formats) {
 func TestAMemberOfTheFormerFormatGetsNoLink(t *testing.T) {
 	s := newSite(t)
 	p := s.foundAlone()[0]
-	for _, wire := range []string{"1", "2"} {
+	for _, wire := range []string{"1", "2", "3"} {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+p.Advertise+"/peer/link", nil)
 		must(t, err)
 		request.Header = http.Header{

@@ -1124,6 +1124,8 @@ type Delta struct {
 	RootReplicaSet *ReplicaSet `protobuf:"bytes,7,opt,name=root_replica_set,json=rootReplicaSet,proto3" json:"root_replica_set,omitempty"`
 	Keys           []*Key      `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
 	Homes          []*Home     `protobuf:"bytes,20,rep,name=homes,proto3" json:"homes,omitempty"`
+	// Says by which rules the root applies its log (internal/metadata/level).
+	Level uint32 `protobuf:"varint,21,opt,name=level,proto3" json:"level,omitempty"`
 	// Tombstones up to this epoch have left the map for the root's archive. If that is after `since`, `namespaces` holds all that are left.
 	ArchivedEpoch uint64 `protobuf:"varint,100,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
 	// Every successor was marked before the first tombstone was archived, those of format 2.10 too.
@@ -1225,6 +1227,13 @@ func (x *Delta) GetHomes() []*Home {
 	return nil
 }
 
+func (x *Delta) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 func (x *Delta) GetArchivedEpoch() uint64 {
 	if x != nil {
 		return x.ArchivedEpoch
@@ -1254,7 +1263,9 @@ type Command struct {
 	//	*Command_BindCall
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
-	SeenEpoch     uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	SeenEpoch uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	// Set by the leader. The root rises to this level, if it is lower, before the command runs.
+	Level         uint32 `protobuf:"varint,15,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1371,6 +1382,13 @@ func (x *Command) GetBindCall() *BindCall {
 func (x *Command) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
+	}
+	return 0
+}
+
+func (x *Command) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -2329,7 +2347,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
-	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\xb8\x03\n" +
+	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\xce\x03\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -2342,9 +2360,10 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04root\x18\x06 \x03(\x06R\x04root\x12C\n" +
 	"\x10root_replica_set\x18\a \x01(\v2\x19.varve.cluster.ReplicaSetR\x0erootReplicaSet\x12&\n" +
 	"\x04keys\x18\f \x03(\v2\x12.varve.cluster.KeyR\x04keys\x12)\n" +
-	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\x12%\n" +
+	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\x12\x14\n" +
+	"\x05level\x18\x15 \x01(\rR\x05level\x12%\n" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
-	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\"\xa1\x04\n" +
+	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\"\xb7\x04\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -2357,7 +2376,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\aput_key\x18\f \x01(\v2\x12.varve.cluster.KeyH\x00R\x06putKey\x127\n" +
 	"\tbind_call\x18\xab\x04 \x01(\v2\x17.varve.cluster.BindCallH\x00R\bbindCall\x12\x1e\n" +
 	"\n" +
-	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpochB\x04\n" +
+	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
+	"\x05level\x18\x0f \x01(\rR\x05levelB\x04\n" +
 	"\x02op\"}\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.varve.cluster.NodeR\x04node\x12\x1d\n" +

@@ -314,6 +314,7 @@ func (m *Delta) CloneVT() *Delta {
 	r.Since = m.Since
 	r.Epoch = m.Epoch
 	r.RootReplicaSet = m.RootReplicaSet.CloneVT()
+	r.Level = m.Level
 	r.ArchivedEpoch = m.ArchivedEpoch
 	r.SuccessorsMarked = m.SuccessorsMarked
 	if rhs := m.Nodes; rhs != nil {
@@ -366,6 +367,7 @@ func (m *Command) CloneVT() *Command {
 	}
 	r := new(Command)
 	r.SeenEpoch = m.SeenEpoch
+	r.Level = m.Level
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isCommand_Op }).CloneVT()
 	}
@@ -1709,6 +1711,13 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Homes) > 0 {
 		for iNdEx := len(m.Homes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Homes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1843,6 +1852,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x78
 	}
 	return len(dAtA) - i, nil
 }
@@ -3156,6 +3170,9 @@ func (m *Delta) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
 	if m.ArchivedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedEpoch))
 	}
@@ -3174,6 +3191,9 @@ func (m *Command) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Op.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.Level != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
 	if m.SeenEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeenEpoch))
@@ -6172,6 +6192,25 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedEpoch", wireType)
@@ -6508,6 +6547,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_PutKey{PutKey: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemoveNode", wireType)

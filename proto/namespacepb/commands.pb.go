@@ -148,6 +148,8 @@ type Entry struct {
 	// A random name for the clock that gave the logged time, and the last entry that it had been set by (rule 7).
 	Clock     uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	SeenIndex uint64 `protobuf:"varint,6,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	// The namespace rises to this level, if it is lower, before the command runs.
+	Level uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
 	// The group's disks have only the room that is kept for deleting, so large work that adds files is not to go on.
 	ShortOfRoom bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	// Set until the header has `raises_rechecked`. Entries of format 2.10 lack this.
@@ -240,6 +242,13 @@ func (x *Entry) GetClock() uint64 {
 func (x *Entry) GetSeenIndex() uint64 {
 	if x != nil {
 		return x.SeenIndex
+	}
+	return 0
+}
+
+func (x *Entry) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -5786,7 +5795,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xb3\x04\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xc9\x04\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5794,7 +5803,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\fR\acommand\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12#\n" +
+	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12\x14\n" +
+	"\x05level\x18\a \x01(\rR\x05level\x12#\n" +
 	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12&\n" +
 	"\x0erecheck_raises\x18\xd6\x02 \x01(\bR\rrecheckRaises\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +

@@ -32,6 +32,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.UnixMs = m.UnixMs
 	r.Clock = m.Clock
 	r.SeenIndex = m.SeenIndex
+	r.Level = m.Level
 	r.ShortOfRoom = m.ShortOfRoom
 	r.RecheckRaises = m.RecheckRaises
 	r.Halvings = m.Halvings
@@ -2537,6 +2538,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.SeenIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenIndex))
@@ -8811,6 +8817,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.SeenIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenIndex))
 	}
+	if m.Level != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
 	if m.ShortOfRoom {
 		n += 3
 	}
@@ -11612,6 +11621,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SeenIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -98,6 +98,8 @@ type Header struct {
 	SealIndex uint64 `protobuf:"varint,11,opt,name=seal_index,json=sealIndex,proto3" json:"seal_index,omitempty"`
 	// The index of the last command applied.
 	Applied uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Says by which rules entries apply (internal/metadata/level).
+	Level uint32 `protobuf:"varint,44,opt,name=level,proto3" json:"level,omitempty"`
 	// Paths changed by all commits so far.
 	Changes uint64 `protobuf:"varint,13,opt,name=changes,proto3" json:"changes,omitempty"`
 	// The time of the head, or 0 if it was not noted; and the last setback, a version whose time is before that of the one before it, or may be.
@@ -294,6 +296,13 @@ func (x *Header) GetSealIndex() uint64 {
 func (x *Header) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *Header) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -3278,7 +3287,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xa0\x10\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xb6\x10\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
@@ -3295,7 +3304,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	" \x01(\bR\vhadSnapshot\x12\x1d\n" +
 	"\n" +
 	"seal_index\x18\v \x01(\x04R\tsealIndex\x12\x18\n" +
-	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x18\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x14\n" +
+	"\x05level\x18, \x01(\rR\x05level\x12\x18\n" +
 	"\achanges\x18\r \x01(\x04R\achanges\x12!\n" +
 	"\fhead_unix_ms\x18\xd0\x02 \x01(\x03R\n" +
 	"headUnixMs\x12\"\n" +

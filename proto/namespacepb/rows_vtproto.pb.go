@@ -38,6 +38,7 @@ func (m *Header) CloneVT() *Header {
 	r.HadSnapshot = m.HadSnapshot
 	r.SealIndex = m.SealIndex
 	r.Applied = m.Applied
+	r.Level = m.Level
 	r.Changes = m.Changes
 	r.HeadUnixMs = m.HeadUnixMs
 	r.LastSetback = m.LastSetback
@@ -1176,6 +1177,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RecodableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecodableBytes))
@@ -4231,6 +4239,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.RecodableBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecodableBytes))
 	}
+	if m.Level != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
+	}
 	if m.RecodablePackBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecodablePackBytes))
 	}
@@ -6345,6 +6356,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecodableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

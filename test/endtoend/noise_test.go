@@ -86,7 +86,7 @@ func TestRandomBytesFromAPeerBringNoNodeDown(t *testing.T) {
 	b, wantUnharmed := newBesieged(t)
 	defer wantUnharmed()
 	n, clusterID := newNoise("peer"), scene.Status(t, b.Client()).ClusterID
-	greeting := fmt.Sprintf("Host: varve\r\nVarve-Wire: 3\r\nVarve-Cluster: %s\r\nVarve-From: 2.1\r\nVarve-To: 1.1\r\n", clusterID)
+	greeting := fmt.Sprintf("Host: varve\r\nVarve-Wire: 4\r\nVarve-Cluster: %s\r\nVarve-From: 2.1\r\nVarve-To: 1.1\r\n", clusterID)
 	for range 50 {
 		link := scene.SendRaw(t, b.gateway, []byte("GET /peer/link HTTP/1.1\r\n"+greeting+"Connection: Upgrade\r\nUpgrade: varve-link\r\n\r\n"))
 		accepted := make([]byte, len("HTTP/1.1 101"))

@@ -17,7 +17,7 @@ import (
 // it and who it is for, and each side checks the other's.
 const (
 	// wireVersion keeps apart the members of one cluster whose builds would apply one log differently.
-	wireVersion = "3"
+	wireVersion = "4"
 
 	wireHeader    = "Varve-Wire"
 	clusterHeader = "Varve-Cluster"

@@ -21,6 +21,7 @@ func TestOnlyTheNamedPeerOfTheSameClusterIsReached(t *testing.T) {
 		"another wire format": {"c", wireVersion + "0", Peer{2, 1}},
 		"format 2.10":         {"c", "1", Peer{2, 1}},
 		"format 3.10":         {"c", "2", Peer{2, 1}},
+		"format 4.10":         {"c", "3", Peer{2, 1}},
 	}
 	for name, c := range impostors {
 		t.Run(name, func(t *testing.T) {

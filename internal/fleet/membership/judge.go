@@ -129,7 +129,7 @@ func (m *Member) freshRoot() error {
 // proposeRoot uses this node's own replica, so that a leader which was deposed while it made up its mind
 // cannot have its successor carry the decision out.
 func (m *Member) proposeRoot(command *clusterpb.Command) error {
-	encoded, err := command.MarshalVT()
+	encoded, err := cluster.NewEntry(command)
 	if err != nil {
 		return err
 	}

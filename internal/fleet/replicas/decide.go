@@ -87,7 +87,7 @@ func (s *Manager) propose(planned *clusterpb.ChangeReplicas) error {
 	if len(planned.Changes)+len(planned.Homes) == 0 {
 		return nil
 	}
-	encoded, err := changeReplicas(planned).MarshalVT()
+	encoded, err := cluster.NewEntry(changeReplicas(planned))
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,9 @@ func FuzzRootCommands(f *testing.F) {
 		r, follower := newRoot(t), cluster.NewCache()
 		r.grow(4, "abc")
 		apply := func(command []byte) {
+			if read := new(clusterpb.Command); read.UnmarshalVT(command) == nil {
+				command, _ = cluster.NewEntry(read)
+			}
 			before := r.cache.Map()
 			result, after := r.applyBytes(command), r.cache.Map()
 			if result.Error != nil && after != before {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -42,11 +43,15 @@ func FirstNode(founder *clusterpb.Node) *clusterpb.Node {
 
 // Seed writes the first rows of a cluster whose only member, and only replica of the root, is FirstNode's.
 func Seed(batch *tables.Batch, clusterID string, first *clusterpb.Node) {
+	seedAt(batch, level.Newest, clusterID, first)
+}
+
+func seedAt(batch *tables.Batch, atLevel uint32, clusterID string, first *clusterpb.Node) {
 	batch.Put(diskKey(first.DiskId), &clusterpb.Disk{Node: first.Id, Incarnation: first.Incarnation})
 	root := []uint64{uint64(Replica(first, FirstGeneration))}
 	write(batch, &clusterpb.Delta{
 		ClusterId: clusterID, Epoch: first.Epoch, Nodes: []*clusterpb.Node{first}, Keys: firstKeys(first.Epoch),
-		Root: root, RootReplicaSet: firstReplicaSet(root, rootSize, first.Epoch),
+		Root: root, RootReplicaSet: firstReplicaSet(root, rootSize, first.Epoch), Level: atLevel,
 	})
 }
 
@@ -55,7 +60,7 @@ func Open(rows *tables.Reader) (*Machine, error) {
 	whole := ReadGroups(rows)
 	whole.Keys = readTable[clusterpb.Key](rows, keyTable)
 	whole.Homes = readTable[clusterpb.Home](rows, homeTable)
-	if err := rows.Err(); err != nil {
+	if err := errors.Join(rows.Err(), level.Check(whole.Level)); err != nil {
 		return nil, fmt.Errorf("open the root group: %w", err)
 	}
 	return &Machine{state: NewMap(whole)}, nil
@@ -104,12 +109,17 @@ func readTable[R any, P interface {
 	return all
 }
 
-// Apply runs a marshalled clusterpb.Command and returns a *clusterpb.Result. A refusal changes nothing.
+// Apply runs a marshalled clusterpb.Command and returns a *clusterpb.Result. A refusal changes nothing but the level.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, encoded []byte) any {
 	result := &clusterpb.Result{}
 	command := &clusterpb.Command{}
 	if err := command.UnmarshalVT(encoded); err != nil {
 		result.Error = errs.New(errs.Invalid, "the root cannot read the command: %v", err)
+	} else if err := level.Check(command.Level); err != nil {
+		batch.Fail(fmt.Errorf("entry %d: %w", index, err))
+		return result
+	} else if command.Level > m.state.level {
+		m.change(batch, &clusterpb.Delta{Level: command.Level})
 	}
 	switch {
 	case result.Error != nil:
@@ -150,6 +160,7 @@ func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 	delta.ClusterId, delta.Epoch = m.state.clusterID, m.state.epoch+1
 	delta.Since, delta.ArchivedEpoch = m.state.epoch, max(delta.ArchivedEpoch, m.state.archivedEpoch)
 	delta.SuccessorsMarked = delta.SuccessorsMarked || m.state.successorsMarked
+	delta.Level = max(delta.Level, m.state.level)
 	if len(delta.Root) == 0 {
 		delta.Root, delta.RootReplicaSet = m.state.root, m.state.rootReplicaSet
 	}
@@ -178,7 +189,7 @@ func sameFate(a, b *clusterpb.Node) bool {
 func write(batch *tables.Batch, delta *clusterpb.Delta) {
 	batch.Put([]byte{headTable}, &clusterpb.Delta{
 		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet, ArchivedEpoch: delta.ArchivedEpoch,
-		SuccessorsMarked: delta.SuccessorsMarked,
+		SuccessorsMarked: delta.SuccessorsMarked, Level: delta.Level,
 	})
 	for _, node := range delta.Nodes {
 		batch.Put(nodeKey(node.Id), node)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -20,6 +21,8 @@ type root struct {
 	db      *tables.DB
 	cache   *cluster.Cache
 	machine *cluster.Machine
+	// level is what its commands ask for.
+	level uint32
 }
 
 func must(t rapid.TB, err error) {
@@ -29,19 +32,22 @@ func must(t rapid.TB, err error) {
 	}
 }
 
-func newRoot(t interface {
+type cleaningTB interface {
 	rapid.TB
 	Cleanup(func())
-},
-) *root {
+}
+
+func newRoot(t cleaningTB) *root { return newRootAt(t, level.Newest) }
+
+func newRootAt(t cleaningTB, atLevel uint32) *root {
 	db, err := tables.Open(tables.Options{FS: vfs.NewMem(), Dir: "tables"})
 	must(t, err)
 	t.Cleanup(func() { must(t, db.Close()) })
 	batch := db.Batch(cluster.RootGroup)
 	defer batch.Close()
-	cluster.Seed(batch, "c", cluster.FirstNode(describe("n1", "a", "disk-n1")))
+	cluster.SeedAt(batch, atLevel, "c", cluster.FirstNode(describe("n1", "a", "disk-n1")))
 	must(t, batch.Commit())
-	r := &root{t: t, db: db}
+	r := &root{t: t, db: db, level: atLevel}
 	r.reopen()
 	return r
 }
@@ -66,6 +72,7 @@ func (r *root) applyBytes(encoded []byte) *clusterpb.Result {
 }
 
 func (r *root) apply(command *clusterpb.Command) *clusterpb.Result {
+	command.Level = r.level
 	encoded, err := command.MarshalVT()
 	must(r.t, err)
 	return r.applyBytes(encoded)

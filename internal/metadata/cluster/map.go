@@ -23,6 +23,7 @@ const RootGroup = 1
 type Map struct {
 	clusterID      string
 	epoch          uint64
+	level          uint32
 	root           []uint64
 	rootReplicaSet *clusterpb.ReplicaSet
 
@@ -145,7 +146,7 @@ func findNamespace(sorted []*clusterpb.Namespace, id uint64) (int, bool) {
 // Since returns what brings a map at that epoch up to this one. Since(0) is the whole map.
 func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 	delta := &clusterpb.Delta{
-		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch,
+		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch, Level: m.level,
 		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch, SuccessorsMarked: m.successorsMarked,
 	}
 	for _, node := range m.nodes {
@@ -174,7 +175,7 @@ func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 // with returns the map after a delta that leaves no gap. The halves that the delta does not touch are shared.
 func (m *Map) with(delta *clusterpb.Delta) *Map {
 	next := *m
-	next.clusterID, next.epoch = delta.GetClusterId(), delta.GetEpoch()
+	next.clusterID, next.epoch, next.level = delta.GetClusterId(), delta.GetEpoch(), max(m.level, delta.GetLevel())
 	if len(delta.GetRoot()) > 0 {
 		next.root, next.rootReplicaSet = delta.Root, delta.RootReplicaSet
 	}

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
-	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // replica is a namespace's state machine on this node, with the clock that it must not have itself.
@@ -114,12 +114,10 @@ func (r *replica) now() namespace.Progress {
 // stamp makes a log entry of an encoded command.
 func (r *replica) stamp(command []byte) []byte {
 	now := r.now()
-	return encode(&pb.Entry{
-		Format: namespace.EntryFormat, LoggedMs: now.LoggedMs, Clock: r.clock, SeenIndex: now.Applied, UnixMs: time.Now().UnixMilli(), Command: command,
-		ShortOfRoom: r.server.shortOfRoom(r.group), NotesSetbacks: true, Halvings: r.pieces.halvings.Load(), RecheckRaises: !now.RaisesRechecked,
-		SharesStaging: true, CountsDeletion: true, ShortSearches: true, HeedsFallbacks: true,
-		TellsBranchesApart: true, RaisesChosen: true,
-	})
+	entry := namespace.NewEntry(level.Newest, now.LoggedMs, command)
+	entry.Clock, entry.SeenIndex, entry.UnixMs = r.clock, now.Applied, time.Now().UnixMilli()
+	entry.ShortOfRoom, entry.Halvings = r.server.shortOfRoom(r.group), r.pieces.halvings.Load()
+	return encode(entry)
 }
 
 // encode cannot fail: generated code reports an error only for types that these messages do not hold.

@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
@@ -234,7 +235,7 @@ func (s *Server) propose(c call) {
 		}
 	}
 	if c.Group == cluster.RootGroup {
-		s.host.Propose(c.Group, c.Body, s.secondResult(c.Group, done))
+		s.proposeToRoot(c.Body, done)
 		return
 	}
 	r := s.replica(c.Group)
@@ -265,4 +266,17 @@ func (s *Server) propose(c call) {
 	defer r.stamping.Unlock()
 	entry := r.stamp(c.Body)
 	s.host.Propose(c.Group, entry, s.ahead.add(entry, done))
+}
+
+func (s *Server) proposeToRoot(body []byte, done func(any, error)) {
+	command := &clusterpb.Command{}
+	err := command.UnmarshalVT(body)
+	if err == nil {
+		body, err = cluster.NewEntry(command)
+	}
+	if err != nil {
+		done(nil, errs.New(errs.Invalid, "the root cannot read the command: %v", err))
+		return
+	}
+	s.host.Propose(cluster.RootGroup, body, s.secondResult(cluster.RootGroup, done))
 }

@@ -5,23 +5,15 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// applyNew gives the entry the flags for branches and raises, which those of format 3.10 lack.
-func (b *rig) applyNew(command *pb.Command) *pb.Result {
-	entry := &pb.Entry{}
-	b.must(entry.UnmarshalVT(b.stamp(command)))
-	entry.TellsBranchesApart, entry.RaisesChosen = true, true
-	data, _ := entry.MarshalVT()
-	return b.applyEntry(data)
-}
-
 // branchWith begins the branch "work" with empty files, and returns its ID.
 func (b *rig) branchWith(paths ...string) uint64 {
-	begun := b.applyNew(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Branch: "work"}}})
+	begun := b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Branch: "work"}}})
 	b.wantCode(begun.Error, "")
 	for _, path := range paths {
 		b.wantVersion(b.writeToBranch(put(path)), 0)
@@ -36,15 +28,15 @@ func (b *rig) merging(key string, id uint64) *pb.Command {
 
 func (b *rig) mergeAs(key string, id uint64) *pb.Result {
 	command := b.merging(key, id)
-	b.applyNew(command.CloneVT())
+	b.apply(command.CloneVT())
 	for b.machine.Progress().Urgent {
-		b.applyNew(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+		b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
 	}
-	return b.applyNew(command)
+	return b.apply(command)
 }
 
 func (b *rig) deleteBranch(id uint64) *pb.Result {
-	return b.applyNew(&pb.Command{Request: b.newID(), Op: &pb.Command_Abort{Abort: &pb.Abort{Transaction: "work", BranchId: id}}})
+	return b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Abort{Abort: &pb.Abort{Transaction: "work", BranchId: id}}})
 }
 
 func (b *rig) wantReplay(result *pb.Result, version uint64) {
@@ -163,16 +155,14 @@ func TestAJobThatRunsAgainEndsItsBranchOnlyIfThatHoldsTheSame(t *testing.T) {
 	b.wantCode(b.mergeAs("job", other).Error, errs.Invalid)
 }
 
-func TestOldEntriesTellNoBranchesApart(t *testing.T) {
+// A key that was used under format 3.10 knows no branch's name.
+func TestAKeyThatKnowsNoBranchGivesNoOtherBranchItsVersion(t *testing.T) {
 	b, _ := branched(t, 1)
-	b.wantVersion(b.apply(b.merging("job", 0)), 1)
-	if begun := b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Branch: "work"}}}); begun.Outcome.BranchId != nil {
-		t.Fatalf("the recorded outcome has become %v", begun)
-	}
-	b.wantVersion(b.writeToBranch(put("theirs")), 0)
+	old := b.entry(b.merging("job", 0))
+	old.TellsBranchesApart = false
+	b.wantVersion(b.applyEntry(fuzztest.Encode(old)), 1)
+	b.branchWith("theirs")
 	b.wantVersion(b.merge(), 2)
-	b.wantReplay(b.apply(b.merging("job", 0)), 2)
-	// Its key knows no name, but a new entry at least gives it no other's version.
 	b.wantCode(b.mergeAs("job", 0).Error, errs.Invalid)
 }
 

@@ -15,13 +15,11 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
-
-// EntryFormat is the newest format of log entry that this code can apply.
-const EntryFormat = 10
 
 // pieceWork is how much, by tables.Reader.Work, one piece of large work may do: about 10 ms of it.
 const pieceWork = 4000
@@ -49,7 +47,8 @@ type Machine struct {
 	owedBytes uint64
 }
 
-// Seed writes the rows that a namespace starts with.
+// Seed writes the rows that a namespace starts with. Its founders may do so under different builds, so these never change:
+// they are of level 0, and the first entry raises that.
 func Seed(batch *tables.Batch, settings *varvepb.Settings) {
 	batch.Put(tableKey(tableHeader), &pb.Header{Settings: settings})
 }
@@ -57,6 +56,9 @@ func Seed(batch *tables.Batch, settings *varvepb.Settings) {
 // Open resumes from a namespace's rows.
 func Open(rows *tables.Reader) (*Machine, error) {
 	m := &Machine{header: readHeader(rows), leases: loadLeases(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
+	if err := level.Check(m.header.Level); err != nil {
+		return nil, err
+	}
 	m.touched.New = func() any { return &blockRows{} }
 	m.outcomes, m.owedBytes = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit)
 	return m, rows.Err()
@@ -99,8 +101,6 @@ type Progress struct {
 	RecodableBytes, RecodablePackBytes uint64
 	// Raising says that blocks may be weaker than the settings ask, and a Survey finds them.
 	Raising bool
-	// RaisesRechecked says that entries need no longer ask for that.
-	RaisesRechecked bool
 	// Relieving says that there are fallbacks, which a Survey finds.
 	Relieving bool
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
@@ -125,7 +125,7 @@ func (m *Machine) Progress() Progress {
 	p := Progress{
 		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
-		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, RaisesRechecked: h.RaisesRechecked, Retried: string(h.Retried),
+		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Retried: string(h.Retried),
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.dueMs()
@@ -169,25 +169,6 @@ type step struct {
 	unentered map[block.Hash]bool
 }
 
-// Decoded is an Entry that is ready to be applied, once.
-type Decoded struct {
-	entry                pb.Entry
-	command              pb.Command
-	entryErr, commandErr error
-}
-
-// Decode needs no state, so any goroutine may do it ahead of time.
-func Decode(data []byte) *Decoded {
-	d := &Decoded{}
-	if d.entryErr = d.entry.UnmarshalVT(data); d.entryErr == nil {
-		d.commandErr, d.entry.Command = d.command.UnmarshalVT(d.entry.Command), nil
-	}
-	return d
-}
-
-// IsPiece reports whether the entry does a piece of large work, and nothing else that takes long.
-func (d *Decoded) IsPiece() bool { return d.command.GetAdvance() != nil || d.command.GetVouch() != nil }
-
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
 	return m.ApplyDecoded(batch, index, Decode(data))
@@ -196,9 +177,9 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 // ApplyDecoded is Apply for an entry that has been decoded.
 func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *pb.Result {
 	entry, command := &d.entry, &d.command
-	if d.entryErr != nil || entry.Format != EntryFormat {
+	if err := d.checkRules(); err != nil {
 		// To skip an entry that another replica can read would make the two differ.
-		batch.Fail(fmt.Errorf("entry %d has format %d, and this build reads %d", index, entry.Format, EntryFormat))
+		batch.Fail(fmt.Errorf("entry %d: %w", index, err))
 		return nil
 	}
 	if d.commandErr != nil {
@@ -207,6 +188,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs, notesSetbacks: entry.NotesSetbacks}
 	defer m.touched.Put(s.blocks)
 	defer s.blocks.reset()
+	s.header.Level = max(s.header.Level, entry.Level)
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	s.sharesStaging, s.countsDeletion, s.shortSearches = entry.SharesStaging, entry.CountsDeletion, entry.ShortSearches

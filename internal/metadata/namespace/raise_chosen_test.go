@@ -25,22 +25,14 @@ func TestARaiseReachesTheFilesThatChoseThatScheme(t *testing.T) {
 		"a small file's stripe, auto": {block.Auto, block.Erasure, scheme(1, 2), scheme(2, 1), scheme(3, 3), &varvepb.Settings{Stripe: scheme(3, 3)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			start := func() (*rig, *pb.Change, *pb.Command) {
-				settings, change := &varvepb.Settings{Protection: &c.protection, Copies: c.copies, Stripe: c.stripe}, put("a", "x")
-				b := rigWith(t, openTables(t), 7, settings)
-				had := block.SchemeFor(settings, c.chosen, 1)
-				command := b.request(nine()[:block.Width(had)], change)
-				command.GetCommit().Protection, command.GetCommit().Packs[0].Scheme = c.chosen, had
-				b.wantVersion(b.apply(command), 1)
-				return b, change, &pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: c.raise}}
-			}
-			b, _, raise := start()
-			if b.wantVersion(b.apply(raise), 1); b.machine.Progress().Raising != (c.protection == block.Auto) {
-				t.Fatal("an old entry does not do what it did")
-			}
-
-			b, change, raise := start()
-			b.wantVersion(b.applyNew(raise), 1)
+			settings, change := &varvepb.Settings{Protection: &c.protection, Copies: c.copies, Stripe: c.stripe}, put("a", "x")
+			b := rigWith(t, openTables(t), 7, settings)
+			had := block.SchemeFor(settings, c.chosen, 1)
+			command := b.request(nine()[:block.Width(had)], change)
+			command.GetCommit().Protection, command.GetCommit().Packs[0].Scheme = c.chosen, had
+			b.wantVersion(b.apply(command), 1)
+			raise := &pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: c.raise}}
+			b.wantVersion(b.apply(raise), 1)
 			b.restart()
 			weak := func() []*block.Scheme {
 				return b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{}}}}).Weak.GetSchemes()
@@ -51,9 +43,9 @@ func TestARaiseReachesTheFilesThatChoseThatScheme(t *testing.T) {
 			began, pack := b.machine.header.RaisedIndex, b.pack(change.Blocks, nine()[:block.Width(c.want)]...)
 			pack.Scheme = c.want
 			swap := &pb.Swap{Packs: []*blockpb.Pack{pack}, From: []*blockpb.PackId{b.packOf("a").Id}}
-			b.wantCode(b.applyNew(&pb.Command{Op: &pb.Command_Swap{Swap: swap}}).Error, "")
+			b.wantCode(b.apply(&pb.Command{Op: &pb.Command_Swap{Swap: swap}}).Error, "")
 			left := weak()
-			b.applyNew(&pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: began}}})
+			b.apply(&pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: began}}})
 			if len(left) > 0 || b.machine.Progress().Raising {
 				t.Fatalf("the raise goes on, for %v", left)
 			}
@@ -67,7 +59,7 @@ func raisedAfterChoice(t *testing.T, settings *varvepb.Settings, chosen string, 
 	command := b.request(nine()[:block.Width(had)], put("a", "x"))
 	command.GetCommit().Protection, command.GetCommit().Packs[0].Scheme = chosen, had
 	b.wantVersion(b.apply(command), 1)
-	b.wantVersion(b.applyNew(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: raise}}), 1)
+	b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: raise}}), 1)
 	return b
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -41,9 +42,9 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	return version, nil
 }
 
-// headerAt lets resolve say what a ref named at an earlier head. It may fail if versions have expired since, or a clock was set back.
+// headerAt lets resolve say what a ref named at an earlier head. It may fail if versions have expired since.
 func headerAt(h *pb.Header, head uint64) *pb.Header {
-	return &pb.Header{Head: min(head, h.Head), Oldest: h.Oldest, LastSetback: h.LastSetback}
+	return &pb.Header{Head: min(head, h.Head), Oldest: h.Oldest, LastSetback: h.LastSetback, Level: h.Level}
 }
 
 // lastMadeBy finds the newest version whose time is not after the moment. Times come from wall clocks, and rise except at setbacks.
@@ -52,7 +53,8 @@ func lastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error)
 	first, versions := max(h.Oldest, 1), &versionReader{rows: rows}
 	for setback := h.LastSetback; setback > first; {
 		version := versions.read(setback)
-		if version.GetUnixMs() <= unixMs {
+		// At level 0, a setback that came after the head of headerAt makes it find no version.
+		if version.GetUnixMs() <= unixMs && (setback <= h.Head || h.Level < level.One) {
 			first = setback
 		}
 		setback = min(version.GetPreviousSetback(), setback-1) // A row that has gone wrong must not make a loop.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -28,6 +30,8 @@ type rig struct {
 	db      *tables.DB
 	group   uint64
 	machine *Machine
+	// level is what its entries ask for.
+	level uint32
 
 	index, nowMs, serial uint64
 	work                 int // by the last entry
@@ -45,10 +49,16 @@ func openTables(t testing.TB) *tables.DB {
 
 func newRig(t testing.TB) *rig { return rigOn(t, openTables(t), 7) }
 
+func newRigAt(t testing.TB, atLevel uint32) *rig { return rigAt(t, openTables(t), 7, nil, atLevel) }
+
 func rigOn(t failer, db *tables.DB, group uint64) *rig { return rigWith(t, db, group, nil) }
 
 func rigWith(t failer, db *tables.DB, group uint64, asked *varvepb.Settings) *rig {
-	b := &rig{t: t, db: db, group: group, index: 1}
+	return rigAt(t, db, group, asked, level.Newest)
+}
+
+func rigAt(t failer, db *tables.DB, group uint64, asked *varvepb.Settings, atLevel uint32) *rig {
+	b := &rig{t: t, db: db, group: group, index: 1, level: atLevel}
 	settings, err := FirstSettings(asked, 12)
 	b.must(err)
 	batch := db.Batch(group)
@@ -79,13 +89,12 @@ func (b *rig) restart() {
 	b.must(err)
 }
 
-func (b *rig) stamp(command *pb.Command) []byte {
-	data, _ := command.MarshalVT()
-	entry, _ := (&pb.Entry{
-		Format: EntryFormat, LoggedMs: b.nowMs, Command: data, RecheckRaises: !b.machine.header.RaisesRechecked, SharesStaging: true, ShortSearches: true,
-	}).MarshalVT()
-	return entry
+// entry is for a test that adds what a leader may, such as a clock.
+func (b *rig) entry(command *pb.Command) *pb.Entry {
+	return NewEntry(b.level, b.nowMs, fuzztest.Encode(command))
 }
+
+func (b *rig) stamp(command *pb.Command) []byte { return fuzztest.Encode(b.entry(command)) }
 
 func (b *rig) apply(command *pb.Command) *pb.Result { return b.applyEntry(b.stamp(command)) }
 

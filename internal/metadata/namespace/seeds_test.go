@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -276,7 +277,7 @@ func (s *sim) apply(command *pb.Command) *pb.Result {
 	}
 	before := s.machine.header.CloneVT()
 	s.unixMs = int64(s.Uint64()) >> s.IntN(64)
-	entry := &pb.Entry{Format: EntryFormat, LoggedMs: s.nowMs, UnixMs: s.unixMs, NotesSetbacks: true, SharesStaging: true}
+	entry := &pb.Entry{Format: EntryFormat, Level: level.Newest, LoggedMs: s.nowMs, UnixMs: s.unixMs, NotesSetbacks: true, SharesStaging: true}
 	if s.machine.header.LoggedMs == s.nowMs && s.oneIn(8) {
 		entry.LoggedMs = s.Uint64N(s.nowMs + 1)
 	}

@@ -1,0 +1,30 @@
+// Package level numbers the sets of rules by which a log is applied.
+//
+// What an entry does depends on its group's level, and never on the build. Replicas that were stopped at different
+// entries, and go on with a newer build, then still reach the same rows and give the same results. A leader stamps each
+// entry with the level that it asks for. The group rises to that before the entry's command runs, and never goes back.
+//
+// So the rules of a level are fixed once it is released, down to the bytes of each row and result, and the work
+// that each step counts. Leaders ask for Newest, since builds that differ in it do not serve together. To let them,
+// a leader would ask only for the level that all nodes are known to have.
+package level
+
+import "fmt"
+
+const (
+	// Zero has the rules of data format 4.10, whose entries and rows name no level.
+	Zero = iota
+	// One has those of 5.10.
+	One
+
+	// Newest is the highest that this build can apply.
+	Newest = One
+)
+
+// Check fails for a level whose rules this build lacks. A replica must stop there: to guess would make it differ from the others.
+func Check(level uint32) error {
+	if level > Newest {
+		return fmt.Errorf("the log is at level %d, and this build has the rules only up to level %d; run a newer one", level, Newest)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// copyByDateAcrossSetback begins a large commit that copies from a date. Then a leader whose clock is behind commits something else.
+func (b *rig) copyByDateAcrossSetback() string {
+	at := func(unixMs int64, changes ...*pb.Change) {
+		entry := b.entry(b.request(three(), changes...))
+		entry.UnixMs = unixMs
+		b.wantCode(b.applyEntry(fuzztest.Encode(entry)).Error, "")
+	}
+	at(2000, put("a", "first"), put("b", "second"))
+	ref := b.beginWatching()
+	b.writeBounded(ref, copyAt("2999-01-01", "a", "c"))
+	at(1000, put("other", "later"))
+	return ref
+}
+
+// The commit writes one path twice. Level 0 cannot look up the date at its base, and so takes that to have moved.
+func TestTheRulesGoByTheHighestLevelThatTheLogHasAskedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, last uint32
+		want         string
+	}{
+		"all at level 0":        {level.Zero, level.Zero, errs.Unavailable},
+		"the command raises it": {level.Zero, level.One, errs.Invalid},
+		"it never goes back":    {level.One, level.Zero, errs.Invalid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newRigAt(t, c.before)
+			ref := b.copyByDateAcrossSetback()
+			b.restart()
+			b.level = c.last
+			b.writeBounded(ref, copyAt("2999-01-01", "b", "c"))
+			b.wantCode(b.commitBounded(ref).Error, c.want)
+		})
+	}
+}
+
+func TestALevelThatThisBuildLacksStopsTheReplica(t *testing.T) {
+	b := newRig(t)
+	b.level = level.Newest + 1
+	batch := b.db.Batch(b.group)
+	defer batch.Close()
+	if result := b.machine.Apply(batch, b.index+1, b.stamp(advancing())); batch.Err() == nil {
+		t.Errorf("the entry was applied: %v", result)
+	}
+
+	later := b.db.Batch(b.group)
+	defer later.Close()
+	later.Put(tableKey(tableHeader), &pb.Header{Level: level.Newest + 1})
+	if _, err := Open(&later.Reader); err == nil {
+		t.Error("the rows were opened")
+	}
+}
