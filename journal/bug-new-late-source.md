@@ -112,6 +112,8 @@ Found by: the author of the fix above, and the second by the author of this one.
 
 ## Still open
 
+This has since been closed: see [journal 111](111-a-check-serves-one-write.md).
+
 `left-reading`. A reading for a large write to a branch that has no name may outlast its request's ID, or its client may have none and hang up. It is then kept for 15 s, for the next nameless write of the same changes to that branch.
 If that is another client's, it relies on a reading from before it was asked for. `TestALargeWriteToABranchIsNotAcknowledgedOnAReadingThatAnotherClientHasLeft` shows it.
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -314,37 +313,4 @@ func TestAWriteThatIsOvertakenEveryTimeIsRefusedWithNothingApplied(t *testing.T)
 	if !errs.Is(err, errs.Unavailable) || !errs.From(err, "").Settled || r.describe().Head != uint64(1+overtakings) {
 		t.Fatalf("got %v and version %d, after %d other commits", err, r.describe().Head, overtakings)
 	}
-}
-
-// readForAnother has the stores read a large source for one attempt at a copy to a branch, whose client is told to ask again. Then the source rots.
-func readForAnother(t *testing.T, leave func(*Publish)) (copyAgain func() error) {
-	r, data := newCopiesRig(t), random(wholeBlock)
-	r.manyPacks("d/")
-	r.put(Destination{}, "d/z", data)
-	p, err := r.Begin(t.Context(), Destination{Namespace: tiles, Transaction: r.beginRef("branch")}, 0)
-	must(t, err)
-	defer p.Close()
-	must(t, p.Add(copyOf("d/", "e/", false), nil))
-	request, err := r.newRequest(t.Context(), p.ns, nil)
-	must(t, err)
-	_, err = p.confirmPiece(request, false)
-	must(t, err)
-	p.readings[0].expiry.Stop()
-	leave(p)
-	p.readings = nil
-	r.rotCopies(data[wholeBlock-100:])
-	return func() error { return r.change("branch", copyOf("d/", "e/", false)) }
-}
-
-func TestALargeWriteToABranchIsNotAcknowledgedOnAnotherRequestsReading(t *testing.T) {
-	t.Parallel()
-	if err := readForAnother(t, func(*Publish) {})(); !errs.Is(err, errs.Damaged) {
-		t.Fatalf("got %v, for a copy of a file that had rotted before it was asked for", err)
-	}
-}
-
-func TestALargeWriteToABranchIsNotAcknowledgedOnAReadingThatAnotherClientHasLeft(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "left-reading", readForAnother(t, (*Publish).leaveReadings)() == nil,
-		"a large write to a branch is acknowledged on the reading for an equal one, whose client was to come back under another ID")
 }

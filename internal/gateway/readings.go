@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"sync"
@@ -16,11 +17,12 @@ const (
 	readingLife = 15 * time.Second
 	// An ID that has waited for this long is given up, well before the log would refuse it.
 	oldRequestMs = 60_000
+	// A write without a name has only its ID to be known by, and so its reading must end while the log would still take that.
+	namelessReadingLimit = 2 * time.Minute
 )
 
 // readings are the stores' read-backs for large writes to branches and transactions, which cannot wait in the log as commits do. Their clients
-// are told to ask again, and a reading goes on meanwhile. It serves one write, since it is older than any later one. But it may outlast
-// that write's ID. If the write has no name, it is then left to the next without one that reads the same.
+// are told to ask again, and a reading goes on meanwhile. It serves that write alone, since it is older than any later one.
 type readings struct {
 	mu   sync.Mutex
 	open map[readingKey]*reading
@@ -29,9 +31,8 @@ type readings struct {
 type readingKey struct {
 	namespace  uint64
 	references [sha256.Size]byte
-	// nonce is the write's name, or else its ID's. It is empty once it has been left.
-	nonce string
-	named bool
+	// write is the write's name, or else its ID's nonce.
+	write string
 }
 
 type reading struct {
@@ -53,17 +54,10 @@ func (g *Gateway) joinReading(request *request, name, asked *pb.ListReferences, 
 	if err != nil {
 		return nil, err
 	}
-	all, key := &g.readings, readingKey{request.ns.Id, sha256.Sum256(encoded), string(request.id.Nonce), false}
-	if len(request.writeName) > 0 {
-		key.nonce, key.named = string(request.writeName), true
-	}
+	all, key := &g.readings, readingKey{request.ns.Id, sha256.Sum256(encoded), cmp.Or(string(request.writeName), string(request.id.Nonce))}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if r := all.open[key]; r != nil {
-		return r, nil
-	}
-	if r := all.open[readingKey{key.namespace, key.references, "", false}]; r != nil && !key.named {
-		all.rename(r, key.nonce)
 		return r, nil
 	}
 	if len(all.open) == maxReadings {
@@ -75,28 +69,14 @@ func (g *Gateway) joinReading(request *request, name, asked *pb.ListReferences, 
 	go func() {
 		defer close(r.done)
 		if r.unconfirmed, r.err = g.asker.Sound(ctx, request.ns, asked); ctx.Err() != nil {
-			r.err = errs.New(errs.Unavailable, "the stores' check of its bytes was given up; nothing was applied")
+			r.err = errGivenUp()
 		}
 	}()
 	return r, nil
 }
 
-// rename needs the lock. It does nothing if the reading has ended, or has its write's name, or another has that nonce.
-func (all *readings) rename(r *reading, nonce string) {
-	if key := (readingKey{r.key.namespace, r.key.references, nonce, false}); !r.key.named && all.open[r.key] == r && all.open[key] == nil {
-		delete(all.open, r.key)
-		r.key, all.open[key] = key, r
-	}
-}
-
-// leaveReadings is for a client whose next attempt will have another ID.
-func (p *Publish) leaveReadings() {
-	all := &p.g.readings
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for _, r := range p.readings {
-		all.rename(r, "")
-	}
+func errGivenUp() error {
+	return errs.New(errs.Unavailable, "the stores' check of its bytes was given up; nothing was applied")
 }
 
 func (all *readings) end(r *reading) {
@@ -124,8 +104,8 @@ func (p *Publish) awaitReading(r *request, name, asked *pb.ListReferences) error
 			p.grounds.join(grounds{[]*pb.ListReferences{asked}, reading.began})
 			return errs.Copy(reading.err)
 		case <-p.ctx.Done():
-			if !r.askable {
-				p.leaveReadings()
+			if !r.askable && len(r.writeName) == 0 {
+				return errGivenUp()
 			}
 			p.readings = nil // Its client may only have lost patience.
 		case <-time.After(p.g.readingPatience):
@@ -133,19 +113,21 @@ func (p *Publish) awaitReading(r *request, name, asked *pb.ListReferences) error
 				continue
 			}
 		}
-		return p.errStillReading(r)
+		return p.errStillReading(r, reading)
 	}
 }
 
-func (p *Publish) errStillReading(r *request) error {
+func (p *Publish) errStillReading(r *request, reading *reading) error {
+	named := len(r.writeName) > 0
+	if !named && time.Since(reading.began) > namelessReadingLimit {
+		return errs.New(errs.Invalid, "the stores need longer to check the bytes that it names than a request ID lasts; "+
+			"give the write a write_name, or send it in parts; nothing was applied")
+	}
 	clock, err := p.g.readClock(p.ctx, p.ns)
 	if err != nil {
 		return err
 	}
 	again := errs.New(errs.Overloaded, "the stores are still checking the bytes that it names, so this request did nothing; ask again")
-	again.InProgress, again.StaleRequest = true, r.id.BirthMs+oldRequestMs < clock.mint().BirthMs
-	if again.StaleRequest {
-		p.leaveReadings()
-	}
+	again.InProgress, again.StaleRequest = true, named && r.id.BirthMs+oldRequestMs < clock.mint().BirthMs
 	return again
 }
