@@ -61,8 +61,10 @@ type Change struct {
 	ifVersion   *uint64
 }
 
-// Put writes a file.
-func Put(path string, source Source) Change { return Change{op: opPut, path: path, source: source} }
+// Put writes a file, whose type is the ContentTypeOf its path.
+func Put(path string, source Source) Change {
+	return Change{op: opPut, path: path, source: source, contentType: ContentTypeOf(path)}
+}
 
 // Delete removes a file.
 func Delete(path string) Change { return Change{op: opDelete, path: path} }
@@ -91,7 +93,7 @@ func (c Change) MissingOK() Change { c.missingOK = true; return c }
 // FromRef makes a Copy read an older version or a snapshot.
 func (c Change) FromRef(ref string) Change { c.fromRef = ref; return c }
 
-// WithContentType sets the media type of a Put.
+// WithContentType sets the media type of a Put. With "" it has none.
 func (c Change) WithContentType(contentType string) Change { c.contentType = contentType; return c }
 
 // WithMetadata sets the user's own metadata of a Put.

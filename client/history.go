@@ -75,6 +75,8 @@ type Difference struct {
 	Kind       string `json:"kind"`
 	SizeBefore int64  `json:"size_before"`
 	SizeAfter  int64  `json:"size_after"`
+	// SameBytes says that only the type or metadata was modified.
+	SameBytes bool `json:"same_bytes,omitempty"`
 }
 
 // DiffOptions say what to compare. A ref may be empty for the newest version, a snapshot or a transaction.
@@ -111,7 +113,9 @@ func (c *Client) DiffPages(ctx context.Context, namespace string, options DiffOp
 			}
 			page := DiffPage{Differences: make([]Difference, len(out.Differences)), FromVersion: out.FromVersion, ToVersion: out.ToVersion}
 			for i, d := range out.Differences {
-				page.Differences[i] = Difference{Path: d.Path, Kind: d.Kind, SizeBefore: int64(d.SizeBefore), SizeAfter: int64(d.SizeAfter)}
+				page.Differences[i] = Difference{
+					Path: d.Path, Kind: d.Kind, SizeBefore: int64(d.SizeBefore), SizeAfter: int64(d.SizeAfter), SameBytes: d.SameBytes,
+				}
 			}
 			if !yield(page, nil) || len(out.Next) == 0 {
 				return

@@ -128,10 +128,12 @@ const (
 func describeDifferences(p page, differences []client.Difference) {
 	for _, d := range differences {
 		size := formatBytes(d.SizeAfter)
-		switch d.Kind {
-		case deleted:
+		switch {
+		case d.SameBytes:
+			size = "type or metadata only"
+		case d.Kind == deleted:
 			size = formatBytes(d.SizeBefore)
-		case modified:
+		case d.Kind == modified:
 			size = formatBytes(d.SizeBefore) + " -> " + size
 		}
 		p.line("%s\t%s\t%s", d.Kind, size, printable(d.Path))

@@ -6,9 +6,7 @@ import (
 	"context"
 	"io"
 	"os"
-	"path"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -67,38 +65,9 @@ read and a name that cannot be a path are all reported, and then nothing is publ
 }
 
 func (p *putter) add(to string, source client.Source, size int64, a attributes) {
-	contentType := cmp.Or(p.contentType, guessType(to))
+	contentType := cmp.Or(p.contentType, client.ContentTypeOf(to))
 	p.changes = append(p.changes, client.Put(to, source).WithContentType(contentType).WithMetadata(a.with(p.metadata)))
 	p.sources, p.bytes = append(p.sources, source), p.bytes+size
-}
-
-// guessType does not ask the machine's own table: the type is part of what an idempotency key compares,
-// so it must come out the same wherever the command is repeated.
-func guessType(name string) string {
-	extension := strings.ToLower(strings.TrimPrefix(path.Ext(name), "."))
-	switch extension {
-	case "png", "gif", "webp", "jp2", "jpeg", "tiff":
-		return "image/" + extension
-	case "jpg":
-		return "image/jpeg"
-	case "tif":
-		return "image/tiff"
-	case "json", "pdf", "xml", "zip", "yaml":
-		return "application/" + extension
-	case "geojson":
-		return "application/geo+json"
-	case "parquet":
-		return "application/vnd.apache.parquet"
-	case "gz":
-		return "application/gzip"
-	case "csv", "html":
-		return "text/" + extension
-	case "md":
-		return "text/markdown"
-	case "txt", "log":
-		return "text/plain"
-	}
-	return ""
 }
 
 func (p *putter) addLocal(ctx context.Context, local string, to client.Address) error {

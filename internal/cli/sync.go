@@ -250,7 +250,7 @@ func (s *syncer) keepEqual(remote client.File) bool {
 }
 
 func put(local localFile, source client.Source) client.Change {
-	return client.Put(local.path, source).WithContentType(guessType(local.path)).WithMetadata(local.with(nil))
+	return client.Put(local.path, source).WithMetadata(local.with(nil))
 }
 
 // ifStill keeps a change from undoing a write that the listing did not show. In a transaction or a branch its

@@ -160,7 +160,10 @@ type Error struct {
 	// A write to a transaction changes a large folder, and so must hold no other change.
 	SendAlone bool `protobuf:"varint,10,opt,name=send_alone,json=sendAlone,proto3" json:"send_alone,omitempty"`
 	// Of a write: the nonce of its RequestId in hexadecimal, by which the nodes' logs know it.
-	RequestId     string `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// With `unknown`: a removal is pending. It is applied, but these nodes have not heard of it, and may go on serving what was
+	// removed. Repeat it until it succeeds.
+	UnheardBy     []string `protobuf:"bytes,108,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +273,13 @@ func (x *Error) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *Error) GetUnheardBy() []string {
+	if x != nil {
+		return x.UnheardBy
+	}
+	return nil
 }
 
 type PathVersion struct {
@@ -3399,7 +3409,10 @@ type Change struct {
 	// It says nothing of the source of a copy or a move.
 	IfVersion *uint64 `protobuf:"varint,6,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
 	// The same for a put or delete of one file in a transaction or a branch, whose own files have no version: its etag.
-	IfEtag        string `protobuf:"bytes,205,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
+	IfEtag string `protobuf:"bytes,205,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
+	// For a put or delete of one file in a transaction or a branch: it is a conflict if the path has been written there since it
+	// was seen like this. Unlike a condition, this asks nothing of the later commit, so "ours" still overrides other commits.
+	IfSeen        *Seen `protobuf:"bytes,108,opt,name=if_seen,json=ifSeen,proto3" json:"if_seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3505,6 +3518,13 @@ func (x *Change) GetIfEtag() string {
 	return ""
 }
 
+func (x *Change) GetIfSeen() *Seen {
+	if x != nil {
+		return x.IfSeen
+	}
+	return nil
+}
+
 type isChange_Op interface {
 	isChange_Op()
 }
@@ -3533,6 +3553,59 @@ func (*Change_Copy) isChange_Op() {}
 
 func (*Change_Restore) isChange_Op() {}
 
+// Seen is the `version` and `written` of a File. Both are 0 for a path that is absent.
+type Seen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Written       uint64                 `protobuf:"varint,2,opt,name=written,proto3" json:"written,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seen) Reset() {
+	*x = Seen{}
+	mi := &file_varvepb_varve_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seen) ProtoMessage() {}
+
+func (x *Seen) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seen.ProtoReflect.Descriptor instead.
+func (*Seen) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Seen) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Seen) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
 type Put struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ContentType string                 `protobuf:"bytes,1,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
@@ -3549,7 +3622,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3634,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3647,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Put) GetContentType() string {
@@ -3622,7 +3695,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3707,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3720,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Delete) GetMissingOk() bool {
@@ -3670,7 +3743,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3755,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3768,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Copy) GetFrom() string {
@@ -3737,7 +3810,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3822,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3835,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Restore) GetFromRef() string {
@@ -3794,7 +3867,7 @@ type CommitOptions struct {
 
 func (x *CommitOptions) Reset() {
 	*x = CommitOptions{}
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3879,7 @@ func (x *CommitOptions) String() string {
 func (*CommitOptions) ProtoMessage() {}
 
 func (x *CommitOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3892,7 @@ func (x *CommitOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOptions.ProtoReflect.Descriptor instead.
 func (*CommitOptions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CommitOptions) GetRequestId() *RequestId {
@@ -3894,7 +3967,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +3979,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +3992,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CommitRequest) GetNamespace() string {
@@ -3981,7 +4054,7 @@ type PublishPart struct {
 
 func (x *PublishPart) Reset() {
 	*x = PublishPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4066,7 @@ func (x *PublishPart) String() string {
 func (*PublishPart) ProtoMessage() {}
 
 func (x *PublishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4079,7 @@ func (x *PublishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishPart.ProtoReflect.Descriptor instead.
 func (*PublishPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PublishPart) GetPart() isPublishPart_Part {
@@ -4108,7 +4181,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4193,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4206,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SettleRequest) GetNamespace() string {
@@ -4161,7 +4234,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4246,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4259,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StatRequest) GetNamespace() string {
@@ -4222,7 +4295,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4307,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4320,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StatResponse) GetFile() *File {
@@ -4298,7 +4371,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4383,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4396,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *File) GetPath() string {
@@ -4411,7 +4484,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4496,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4509,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Block) GetSha256() string {
@@ -4487,7 +4560,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4572,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4585,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListRequest) GetNamespace() string {
@@ -4586,7 +4659,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4598,7 +4671,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4611,7 +4684,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -4654,7 +4727,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4739,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4752,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -4721,7 +4794,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4733,7 +4806,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4746,7 +4819,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -4781,7 +4854,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +4866,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +4879,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -4833,7 +4906,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +4918,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +4931,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4888,7 +4961,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +4973,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +4986,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Snapshot) GetName() string {
@@ -4961,7 +5034,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4973,7 +5046,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4986,7 +5059,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -5036,7 +5109,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5121,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5134,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -5098,7 +5171,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5110,7 +5183,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5123,7 +5196,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -5199,7 +5272,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5211,7 +5284,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5224,7 +5297,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -5282,7 +5355,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5367,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5380,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -5342,16 +5415,18 @@ type Difference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// "added", "deleted" or "modified". A file that was written again with the same bytes, type and metadata does not differ.
-	Kind          string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	SizeBefore    uint64 `protobuf:"varint,3,opt,name=size_before,json=sizeBefore,proto3" json:"size_before,omitempty"`
-	SizeAfter     uint64 `protobuf:"varint,4,opt,name=size_after,json=sizeAfter,proto3" json:"size_after,omitempty"`
+	Kind       string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	SizeBefore uint64 `protobuf:"varint,3,opt,name=size_before,json=sizeBefore,proto3" json:"size_before,omitempty"`
+	SizeAfter  uint64 `protobuf:"varint,4,opt,name=size_after,json=sizeAfter,proto3" json:"size_after,omitempty"`
+	// It is "modified" only in its type or metadata.
+	SameBytes     bool `protobuf:"varint,108,opt,name=same_bytes,json=sameBytes,proto3" json:"same_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5363,7 +5438,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5376,7 +5451,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Difference) GetPath() string {
@@ -5407,6 +5482,13 @@ func (x *Difference) GetSizeAfter() uint64 {
 	return 0
 }
 
+func (x *Difference) GetSameBytes() bool {
+	if x != nil {
+		return x.SameBytes
+	}
+	return false
+}
+
 type FindBlocksRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -5420,7 +5502,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5432,7 +5514,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5445,7 +5527,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -5479,7 +5561,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5491,7 +5573,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5504,7 +5586,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -5534,7 +5616,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5546,7 +5628,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5559,7 +5641,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -5635,7 +5717,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5647,7 +5729,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5660,7 +5742,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -5712,7 +5794,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5724,7 +5806,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5737,7 +5819,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -5776,7 +5858,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5788,7 +5870,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5801,7 +5883,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 type ListTransactionsRequest struct {
@@ -5815,7 +5897,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5827,7 +5909,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5840,7 +5922,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -5867,7 +5949,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +5961,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +5974,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -5924,7 +6006,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5936,7 +6018,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5949,7 +6031,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Transaction) GetRef() string {
@@ -6031,7 +6113,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6043,7 +6125,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6056,7 +6138,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -6092,7 +6174,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6104,7 +6186,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6117,7 +6199,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -6217,7 +6299,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"\x13varvepb/varve.proto\x12\bvarve.v1\"0\n" +
 	"\aFailure\x12%\n" +
-	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xd9\x02\n" +
+	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xf8\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -6234,7 +6316,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"send_alone\x18\n" +
 	" \x01(\bR\tsendAlone\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x14 \x01(\tR\trequestId\";\n" +
+	"request_id\x18\x14 \x01(\tR\trequestId\x12\x1d\n" +
+	"\n" +
+	"unheard_by\x18l \x03(\tR\tunheardBy\";\n" +
 	"\vPathVersion\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"_\n" +
@@ -6500,7 +6584,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bif_empty\x18\x03 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\"\x19\n" +
-	"\x17DeleteNamespaceResponse\"\xb1\x02\n" +
+	"\x17DeleteNamespaceResponse\"\xda\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12!\n" +
@@ -6510,9 +6594,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\arestore\x18\a \x01(\v2\x11.varve.v1.RestoreH\x00R\arestore\x12\"\n" +
 	"\n" +
 	"if_version\x18\x06 \x01(\x04H\x01R\tifVersion\x88\x01\x01\x12\x18\n" +
-	"\aif_etag\x18\xcd\x01 \x01(\tR\x06ifEtagB\x04\n" +
+	"\aif_etag\x18\xcd\x01 \x01(\tR\x06ifEtag\x12'\n" +
+	"\aif_seen\x18l \x01(\v2\x0e.varve.v1.SeenR\x06ifSeenB\x04\n" +
 	"\x02opB\r\n" +
-	"\v_if_version\"\xd6\x02\n" +
+	"\v_if_version\":\n" +
+	"\x04Seen\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\awritten\x18\x02 \x01(\x04R\awritten\"\xd6\x02\n" +
 	"\x03Put\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x127\n" +
 	"\bmetadata\x18\x02 \x03(\v2\x1b.varve.v1.Put.MetadataEntryR\bmetadata\x12\x18\n" +
@@ -6673,7 +6761,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x12\x1d\n" +
 	"\n" +
 	"to_version\x18\x03 \x01(\x04R\ttoVersion\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04next\"t\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\"\x93\x01\n" +
 	"\n" +
 	"Difference\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
@@ -6681,7 +6769,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\vsize_before\x18\x03 \x01(\x04R\n" +
 	"sizeBefore\x12\x1d\n" +
 	"\n" +
-	"size_after\x18\x04 \x01(\x04R\tsizeAfter\"z\n" +
+	"size_after\x18\x04 \x01(\x04R\tsizeAfter\x12\x1d\n" +
+	"\n" +
+	"same_bytes\x18l \x01(\bR\tsameBytes\"z\n" +
 	"\x11FindBlocksRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1e\n" +
 	"\n" +
@@ -6807,7 +6897,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -6859,54 +6949,55 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*DeleteNamespaceRequest)(nil),   // 47: varve.v1.DeleteNamespaceRequest
 	(*DeleteNamespaceResponse)(nil),  // 48: varve.v1.DeleteNamespaceResponse
 	(*Change)(nil),                   // 49: varve.v1.Change
-	(*Put)(nil),                      // 50: varve.v1.Put
-	(*Delete)(nil),                   // 51: varve.v1.Delete
-	(*Copy)(nil),                     // 52: varve.v1.Copy
-	(*Restore)(nil),                  // 53: varve.v1.Restore
-	(*CommitOptions)(nil),            // 54: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 55: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 56: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 57: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 58: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 59: varve.v1.StatResponse
-	(*File)(nil),                     // 60: varve.v1.File
-	(*Block)(nil),                    // 61: varve.v1.Block
-	(*ListRequest)(nil),              // 62: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 63: varve.v1.ListResponse
-	(*CreateSnapshotRequest)(nil),    // 64: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 65: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 66: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 67: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 68: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 69: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 70: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 71: varve.v1.LogEntry
-	(*DiffRequest)(nil),              // 72: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 73: varve.v1.DiffResponse
-	(*Difference)(nil),               // 74: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 75: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 76: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 77: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 78: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 79: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 80: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 81: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 82: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 83: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 84: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 85: varve.v1.AuditResponse
-	nil,                              // 86: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 87: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 88: varve.v1.Put.MetadataEntry
-	nil,                              // 89: varve.v1.Put.S3HeadersEntry
-	nil,                              // 90: varve.v1.File.MetadataEntry
-	nil,                              // 91: varve.v1.File.S3HeadersEntry
+	(*Seen)(nil),                     // 50: varve.v1.Seen
+	(*Put)(nil),                      // 51: varve.v1.Put
+	(*Delete)(nil),                   // 52: varve.v1.Delete
+	(*Copy)(nil),                     // 53: varve.v1.Copy
+	(*Restore)(nil),                  // 54: varve.v1.Restore
+	(*CommitOptions)(nil),            // 55: varve.v1.CommitOptions
+	(*CommitRequest)(nil),            // 56: varve.v1.CommitRequest
+	(*PublishPart)(nil),              // 57: varve.v1.PublishPart
+	(*SettleRequest)(nil),            // 58: varve.v1.SettleRequest
+	(*StatRequest)(nil),              // 59: varve.v1.StatRequest
+	(*StatResponse)(nil),             // 60: varve.v1.StatResponse
+	(*File)(nil),                     // 61: varve.v1.File
+	(*Block)(nil),                    // 62: varve.v1.Block
+	(*ListRequest)(nil),              // 63: varve.v1.ListRequest
+	(*ListResponse)(nil),             // 64: varve.v1.ListResponse
+	(*CreateSnapshotRequest)(nil),    // 65: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 66: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 67: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 68: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 69: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 70: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 71: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 72: varve.v1.LogEntry
+	(*DiffRequest)(nil),              // 73: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 74: varve.v1.DiffResponse
+	(*Difference)(nil),               // 75: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 76: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 77: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 78: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 79: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 80: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 81: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 82: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 83: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 84: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 85: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 86: varve.v1.AuditResponse
+	nil,                              // 87: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 88: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 89: varve.v1.Put.MetadataEntry
+	nil,                              // 90: varve.v1.Put.S3HeadersEntry
+	nil,                              // 91: varve.v1.File.MetadataEntry
+	nil,                              // 92: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	2,  // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
 	3,  // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
 	10, // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	61, // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	62, // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,  // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
 	11, // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
 	11, // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
@@ -6916,13 +7007,13 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	29, // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	27, // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	22, // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	86, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	87, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	23, // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	23, // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	24, // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	25, // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	26, // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	87, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	88, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	29, // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
 	39, // 21: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
 	39, // 22: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
@@ -6932,108 +7023,109 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	40, // 26: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
 	4,  // 27: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
 	40, // 28: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	50, // 29: varve.v1.Change.put:type_name -> varve.v1.Put
-	51, // 30: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	52, // 31: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	53, // 32: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	88, // 33: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	89, // 34: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	4,  // 35: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	49, // 36: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	54, // 37: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	49, // 38: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	54, // 39: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	61, // 40: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,  // 41: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	60, // 42: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	61, // 43: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	90, // 44: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	61, // 45: varve.v1.File.blocks:type_name -> varve.v1.Block
-	91, // 46: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	60, // 47: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	4,  // 48: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,  // 49: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	68, // 50: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	71, // 51: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	74, // 52: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	61, // 53: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,  // 54: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	54, // 55: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,  // 56: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	83, // 57: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,  // 58: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20, // 59: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30, // 60: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32, // 61: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33, // 62: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35, // 63: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	37, // 64: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	13, // 65: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14, // 66: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15, // 67: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16, // 68: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18, // 69: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	42, // 70: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	43, // 71: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	44, // 72: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	46, // 73: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	47, // 74: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	55, // 75: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	57, // 76: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	58, // 77: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	62, // 78: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	69, // 79: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	72, // 80: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	75, // 81: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	84, // 82: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,  // 83: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	77, // 84: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	78, // 85: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	79, // 86: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	79, // 87: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	81, // 88: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	64, // 89: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	65, // 90: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	66, // 91: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,  // 92: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21, // 93: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31, // 94: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29, // 95: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34, // 96: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	36, // 97: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	38, // 98: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	12, // 99: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12, // 100: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12, // 101: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17, // 102: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19, // 103: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	41, // 104: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	41, // 105: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	45, // 106: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	41, // 107: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	48, // 108: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,  // 109: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,  // 110: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	59, // 111: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	63, // 112: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	70, // 113: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	73, // 114: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	76, // 115: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	85, // 116: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,  // 117: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,  // 118: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,  // 119: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	80, // 120: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	83, // 121: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	82, // 122: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,  // 123: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,  // 124: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	67, // 125: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	92, // [92:126] is the sub-list for method output_type
-	58, // [58:92] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	51, // 29: varve.v1.Change.put:type_name -> varve.v1.Put
+	52, // 30: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	53, // 31: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	54, // 32: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	50, // 33: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	89, // 34: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	90, // 35: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	4,  // 36: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	49, // 37: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	55, // 38: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	49, // 39: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	55, // 40: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	62, // 41: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	4,  // 42: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	61, // 43: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	62, // 44: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	91, // 45: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	62, // 46: varve.v1.File.blocks:type_name -> varve.v1.Block
+	92, // 47: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	61, // 48: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	4,  // 49: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,  // 50: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	69, // 51: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	72, // 52: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	75, // 53: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	62, // 54: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,  // 55: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	55, // 56: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,  // 57: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	84, // 58: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	6,  // 59: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20, // 60: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30, // 61: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32, // 62: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33, // 63: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35, // 64: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	37, // 65: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	13, // 66: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14, // 67: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15, // 68: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16, // 69: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18, // 70: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	42, // 71: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	43, // 72: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	44, // 73: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	46, // 74: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	47, // 75: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	56, // 76: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	58, // 77: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	59, // 78: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	63, // 79: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	70, // 80: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	73, // 81: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	76, // 82: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	85, // 83: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,  // 84: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	78, // 85: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	79, // 86: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	80, // 87: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	80, // 88: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	82, // 89: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	65, // 90: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	66, // 91: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	67, // 92: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	7,  // 93: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21, // 94: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31, // 95: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29, // 96: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34, // 97: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	36, // 98: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	38, // 99: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	12, // 100: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12, // 101: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12, // 102: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17, // 103: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19, // 104: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	41, // 105: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	41, // 106: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	45, // 107: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	41, // 108: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	48, // 109: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,  // 110: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,  // 111: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	60, // 112: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	64, // 113: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	71, // 114: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	74, // 115: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	77, // 116: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	86, // 117: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,  // 118: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,  // 119: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,  // 120: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	81, // 121: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	84, // 122: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	83, // 123: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,  // 124: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,  // 125: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	68, // 126: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	93, // [93:127] is the sub-list for method output_type
+	59, // [59:93] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -7052,23 +7144,23 @@ func file_varvepb_varve_proto_init() {
 		(*Change_Copy)(nil),
 		(*Change_Restore)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[49].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[53].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[55].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[50].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[54].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[56].OneofWrappers = []any{
 		(*PublishPart_Change)(nil),
 		(*PublishPart_DataBytes)(nil),
 		(*PublishPart_EndCrc32C)(nil),
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[82].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[83].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   91,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -144,7 +144,9 @@ func (t tree) diff(before tree, q *pb.Diff) (*varvepb.DiffResponse, error) {
 			} else if b == nil {
 				kind = "deleted"
 			}
-			page.Differences = append(page.Differences, &varvepb.Difference{Path: path, Kind: kind, SizeBefore: a.GetSize(), SizeAfter: b.GetSize()})
+			page.Differences = append(page.Differences, &varvepb.Difference{
+				Path: path, Kind: kind, SizeBefore: a.GetSize(), SizeAfter: b.GetSize(), SameBytes: a != nil && b != nil && sameBytes(a, b),
+			})
 		}
 		return true
 	})

@@ -194,6 +194,8 @@ func (r reader) checkDiff(before, after sight, diff *pb.Diff) {
 			difference.Kind = "added"
 		} else if after.files[path] == nil {
 			difference.Kind = "deleted"
+		} else {
+			difference.SameBytes = slices.EqualFunc(before.files[path].blocks, after.files[path].blocks, alike)
 		}
 		want = append(want, difference)
 	}

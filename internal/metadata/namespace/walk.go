@@ -246,5 +246,9 @@ func sameContent(a, b *pb.File) bool {
 		return a == b
 	}
 	return a.ContentType == b.ContentType && slices.Equal(a.Metadata, b.Metadata) && slices.Equal(a.Object.GetHeaders(), b.Object.GetHeaders()) &&
-		slices.EqualFunc(a.Blocks, b.Blocks, func(x, y *blockpb.Block) bool { return bytes.Equal(x.Sha256, y.Sha256) })
+		sameBytes(a, b)
+}
+
+func sameBytes(a, b *pb.File) bool {
+	return slices.EqualFunc(a.Blocks, b.Blocks, func(x, y *blockpb.Block) bool { return bytes.Equal(x.Sha256, y.Sha256) })
 }
