@@ -24,10 +24,16 @@ func (v *visit) snapshots() error {
 	if err != nil {
 		return err
 	}
+	// The form names a version, so that sending it twice asks for the same one.
+	newest, err := v.firstFile("", "/")
+	if err != nil {
+		return err
+	}
 	return v.show("snapshots", struct {
 		*varvepb.ListSnapshotsResponse
 		Branches []*varvepb.Transaction
-	}{snapshots, branches.Transactions})
+		Newest   uint64
+	}{snapshots, branches.Transactions, newest.At})
 }
 
 func (v *visit) pin() error {
