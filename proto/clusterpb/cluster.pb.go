@@ -672,9 +672,13 @@ type Namespace struct {
 	Tombstone  *Tombstone  `protobuf:"bytes,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	Epoch      uint64      `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ReplicaSet *ReplicaSet `protobuf:"bytes,8,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
-	// An earlier namespace had its name, or may have had. It is never unset.
+	// Its empty first version, which is above all that its name has had. It never changes.
+	Origin uint64 `protobuf:"varint,9,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The tick of the RestClock at which the rest of its name ends, or 0: the rest before it, or in a tombstone the one after it.
+	RestsUntil uint32 `protobuf:"varint,10,opt,name=rests_until,json=restsUntil,proto3" json:"rests_until,omitempty"`
+	// It took a name at level 0 that an earlier namespace had, or may have had. It is never unset.
 	Successor bool `protobuf:"varint,205,opt,name=successor,proto3" json:"successor,omitempty"`
-	// What its predecessors' seals have left as `retried`. It goes when newer lists need the room, and a tombstone has none.
+	// Only entries of level 0 use this.
 	Retried []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
 	// Replicas that have left it, oldest first, and whose nodes have not said that they dropped them. They may still serve snapshots.
 	Former        []uint64 `protobuf:"fixed64,535,rep,packed,name=former,proto3" json:"former,omitempty"`
@@ -766,6 +770,20 @@ func (x *Namespace) GetReplicaSet() *ReplicaSet {
 		return x.ReplicaSet
 	}
 	return nil
+}
+
+func (x *Namespace) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Namespace) GetRestsUntil() uint32 {
+	if x != nil {
+		return x.RestsUntil
+	}
+	return 0
 }
 
 func (x *Namespace) GetSuccessor() bool {
@@ -1013,6 +1031,112 @@ func (x *Tombstone) GetNameRetired() bool {
 	return false
 }
 
+// FreedName is what the next namespace of a name starts with.
+type FreedName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	RestsUntil    uint32                 `protobuf:"varint,2,opt,name=rests_until,json=restsUntil,proto3" json:"rests_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreedName) Reset() {
+	*x = FreedName{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreedName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreedName) ProtoMessage() {}
+
+func (x *FreedName) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreedName.ProtoReflect.Descriptor instead.
+func (*FreedName) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FreedName) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *FreedName) GetRestsUntil() uint32 {
+	if x != nil {
+		return x.RestsUntil
+	}
+	return 0
+}
+
+// RestClock counts the time for which freed names rest, in ticks. It stands still at `until`.
+type RestClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Now           uint32                 `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`
+	Until         uint32                 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestClock) Reset() {
+	*x = RestClock{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestClock) ProtoMessage() {}
+
+func (x *RestClock) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestClock.ProtoReflect.Descriptor instead.
+func (*RestClock) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RestClock) GetNow() uint32 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
+func (x *RestClock) GetUntil() uint32 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Key is an access key. Its secret follows from the cluster's token, and is stored nowhere.
 type Key struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,7 +1158,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_clusterpb_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1170,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[9]
+	mi := &file_clusterpb_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1183,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Key) GetAccessKey() string {
@@ -1125,7 +1249,8 @@ type Delta struct {
 	Keys           []*Key      `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
 	Homes          []*Home     `protobuf:"bytes,20,rep,name=homes,proto3" json:"homes,omitempty"`
 	// Says by which rules the root applies its log (internal/metadata/level).
-	Level uint32 `protobuf:"varint,21,opt,name=level,proto3" json:"level,omitempty"`
+	Level     uint32     `protobuf:"varint,21,opt,name=level,proto3" json:"level,omitempty"`
+	RestClock *RestClock `protobuf:"bytes,22,opt,name=rest_clock,json=restClock,proto3" json:"rest_clock,omitempty"`
 	// Tombstones up to this epoch have left the map for the root's archive. If that is after `since`, `namespaces` holds all that are left.
 	ArchivedEpoch uint64 `protobuf:"varint,100,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
 	// Every successor was marked before the first tombstone was archived, those of format 2.10 too.
@@ -1136,7 +1261,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1273,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1286,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delta) GetClusterId() string {
@@ -1234,6 +1359,13 @@ func (x *Delta) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Delta) GetRestClock() *RestClock {
+	if x != nil {
+		return x.RestClock
+	}
+	return nil
+}
+
 func (x *Delta) GetArchivedEpoch() uint64 {
 	if x != nil {
 		return x.ArchivedEpoch
@@ -1261,6 +1393,7 @@ type Command struct {
 	//	*Command_ChangeReplicas
 	//	*Command_PutKey
 	//	*Command_BindCall
+	//	*Command_Tick
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
 	SeenEpoch uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
@@ -1272,7 +1405,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1417,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1430,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -1379,6 +1512,15 @@ func (x *Command) GetBindCall() *BindCall {
 	return nil
 }
 
+func (x *Command) GetTick() uint32 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Tick); ok {
+			return x.Tick
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
@@ -1430,6 +1572,11 @@ type Command_BindCall struct {
 	BindCall *BindCall `protobuf:"bytes,555,opt,name=bind_call,json=bindCall,proto3,oneof"`
 }
 
+type Command_Tick struct {
+	// Moves the RestClock to this tick, if that is its next.
+	Tick uint32 `protobuf:"varint,30,opt,name=tick,proto3,oneof"`
+}
+
 func (*Command_CreateNamespace) isCommand_Op() {}
 
 func (*Command_DeleteNamespace) isCommand_Op() {}
@@ -1446,6 +1593,8 @@ func (*Command_PutKey) isCommand_Op() {}
 
 func (*Command_BindCall) isCommand_Op() {}
 
+func (*Command_Tick) isCommand_Op() {}
+
 // Join makes a disk a member: a new node, or the next incarnation of the node with that name.
 type Join struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1461,7 +1610,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1622,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1635,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Join) GetNode() *Node {
@@ -1536,7 +1685,7 @@ type UpdateNode struct {
 
 func (x *UpdateNode) Reset() {
 	*x = UpdateNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1697,7 @@ func (x *UpdateNode) String() string {
 func (*UpdateNode) ProtoMessage() {}
 
 func (x *UpdateNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1710,7 @@ func (x *UpdateNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNode.ProtoReflect.Descriptor instead.
 func (*UpdateNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdateNode) GetId() uint32 {
@@ -1677,7 +1826,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1838,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1851,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveNode) GetId() uint32 {
@@ -1745,7 +1894,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1906,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1919,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeReplicas) GetChanges() []*ReplicaChange {
@@ -1807,7 +1956,7 @@ type ReplicaChange struct {
 
 func (x *ReplicaChange) Reset() {
 	*x = ReplicaChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1968,7 @@ func (x *ReplicaChange) String() string {
 func (*ReplicaChange) ProtoMessage() {}
 
 func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1981,7 @@ func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChange.ProtoReflect.Descriptor instead.
 func (*ReplicaChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaChange) GetGroup() uint64 {
@@ -1897,9 +2046,11 @@ type CreateNamespace struct {
 	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Settings *varvepb.Settings      `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	Replicas uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	// Unset only in older logs, whose namespaces have given out version IDs as if none were a successor.
+	// Takes the name even if it still rests.
+	Reuse bool `protobuf:"varint,5,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	// Only entries of level 0 have the fields below. Without this one, a successor is not marked.
 	MarkSuccessor bool `protobuf:"varint,205,opt,name=mark_successor,json=markSuccessor,proto3" json:"mark_successor,omitempty"`
-	// If this entry begins the archive, it first marks the successors that older entries did not. Unset only in older logs.
+	// If this entry begins the archive, it first marks the successors that older entries did not.
 	MarkOldSuccessors bool `protobuf:"varint,465,opt,name=mark_old_successors,json=markOldSuccessors,proto3" json:"mark_old_successors,omitempty"`
 	// The same in all attempts of one S3 call. Once one has made the namespace, or found its name taken, no other makes any.
 	Call []byte `protobuf:"bytes,555,opt,name=call,proto3" json:"call,omitempty"`
@@ -1911,7 +2062,7 @@ type CreateNamespace struct {
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2074,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2087,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateNamespace) GetId() uint64 {
@@ -1965,6 +2116,13 @@ func (x *CreateNamespace) GetReplicas() uint32 {
 		return x.Replicas
 	}
 	return 0
+}
+
+func (x *CreateNamespace) GetReuse() bool {
+	if x != nil {
+		return x.Reuse
+	}
+	return false
 }
 
 func (x *CreateNamespace) GetMarkSuccessor() bool {
@@ -2000,7 +2158,7 @@ type BindCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Call  []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The attempt's number, if it is from an SDK whose forked processes share their IDs.
+	// At level 0: the attempt's number, if it is from an SDK whose forked processes share their IDs.
 	SharedAttempt uint32 `protobuf:"varint,557,opt,name=shared_attempt,json=sharedAttempt,proto3" json:"shared_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2008,7 +2166,7 @@ type BindCall struct {
 
 func (x *BindCall) Reset() {
 	*x = BindCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2178,7 @@ func (x *BindCall) String() string {
 func (*BindCall) ProtoMessage() {}
 
 func (x *BindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2191,7 @@ func (x *BindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindCall.ProtoReflect.Descriptor instead.
 func (*BindCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BindCall) GetCall() []byte {
@@ -2061,7 +2219,9 @@ func (x *BindCall) GetSharedAttempt() uint32 {
 type BoundCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The highest shared_attempt so far.
+	// The tick of the RestClock at which it is forgotten.
+	Until uint32 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// At level 0: the highest shared_attempt so far.
 	Highest uint32 `protobuf:"varint,557,opt,name=highest,proto3" json:"highest,omitempty"`
 	// Set if a first attempt has come since, which may be a forked process's: what had the name then, or 0.
 	Next          *uint64 `protobuf:"fixed64,558,opt,name=next,proto3,oneof" json:"next,omitempty"`
@@ -2071,7 +2231,7 @@ type BoundCall struct {
 
 func (x *BoundCall) Reset() {
 	*x = BoundCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2243,7 @@ func (x *BoundCall) String() string {
 func (*BoundCall) ProtoMessage() {}
 
 func (x *BoundCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,12 +2256,19 @@ func (x *BoundCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundCall.ProtoReflect.Descriptor instead.
 func (*BoundCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BoundCall) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *BoundCall) GetUntil() uint32 {
+	if x != nil {
+		return x.Until
 	}
 	return 0
 }
@@ -2124,7 +2291,9 @@ type DeleteNamespace struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tombstone *Tombstone             `protobuf:"bytes,2,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	// As in the sealed namespace's header.
+	// The sealed namespace's head.
+	LastVersion uint64 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// At level 0: as in the sealed namespace's header.
 	Retried       []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2132,7 +2301,7 @@ type DeleteNamespace struct {
 
 func (x *DeleteNamespace) Reset() {
 	*x = DeleteNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2313,7 @@ func (x *DeleteNamespace) String() string {
 func (*DeleteNamespace) ProtoMessage() {}
 
 func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2326,7 @@ func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespace.ProtoReflect.Descriptor instead.
 func (*DeleteNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteNamespace) GetId() uint64 {
@@ -2172,6 +2341,13 @@ func (x *DeleteNamespace) GetTombstone() *Tombstone {
 		return x.Tombstone
 	}
 	return nil
+}
+
+func (x *DeleteNamespace) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
 }
 
 func (x *DeleteNamespace) GetRetried() []byte {
@@ -2196,7 +2372,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2384,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2397,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2305,7 +2481,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xff\x02\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xb8\x03\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2315,7 +2491,11 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\ttombstone\x18\x06 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12:\n" +
 	"\vreplica_set\x18\b \x01(\v2\x19.varve.cluster.ReplicaSetR\n" +
-	"replicaSet\x12\x1d\n" +
+	"replicaSet\x12\x16\n" +
+	"\x06origin\x18\t \x01(\x04R\x06origin\x12\x1f\n" +
+	"\vrests_until\x18\n" +
+	" \x01(\rR\n" +
+	"restsUntil\x12\x1d\n" +
 	"\tsuccessor\x18\xcd\x01 \x01(\bR\tsuccessor\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x17\n" +
 	"\x06former\x18\x97\x04 \x03(\x06R\x06former\"\x9e\x01\n" +
@@ -2338,7 +2518,14 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"seal_index\x18\x01 \x01(\x04R\tsealIndex\x12!\n" +
-	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\"\xd0\x01\n" +
+	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\"D\n" +
+	"\tFreedName\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x1f\n" +
+	"\vrests_until\x18\x02 \x01(\rR\n" +
+	"restsUntil\"3\n" +
+	"\tRestClock\x12\x10\n" +
+	"\x03now\x18\x01 \x01(\rR\x03now\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\rR\x05until\"\xd0\x01\n" +
 	"\x03Key\x12\x1d\n" +
 	"\n" +
 	"access_key\x18\x01 \x01(\tR\taccessKey\x12\x12\n" +
@@ -2347,7 +2534,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
-	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\xce\x03\n" +
+	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\x87\x04\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -2361,9 +2548,11 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10root_replica_set\x18\a \x01(\v2\x19.varve.cluster.ReplicaSetR\x0erootReplicaSet\x12&\n" +
 	"\x04keys\x18\f \x03(\v2\x12.varve.cluster.KeyR\x04keys\x12)\n" +
 	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\x12\x14\n" +
-	"\x05level\x18\x15 \x01(\rR\x05level\x12%\n" +
+	"\x05level\x18\x15 \x01(\rR\x05level\x127\n" +
+	"\n" +
+	"rest_clock\x18\x16 \x01(\v2\x18.varve.cluster.RestClockR\trestClock\x12%\n" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
-	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\"\xb7\x04\n" +
+	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\"\xcd\x04\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -2374,7 +2563,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"removeNode\x12G\n" +
 	"\x0echangeReplicas\x18\x05 \x01(\v2\x1d.varve.cluster.ChangeReplicasH\x00R\x0echangeReplicas\x12-\n" +
 	"\aput_key\x18\f \x01(\v2\x12.varve.cluster.KeyH\x00R\x06putKey\x127\n" +
-	"\tbind_call\x18\xab\x04 \x01(\v2\x17.varve.cluster.BindCallH\x00R\bbindCall\x12\x1e\n" +
+	"\tbind_call\x18\xab\x04 \x01(\v2\x17.varve.cluster.BindCallH\x00R\bbindCall\x12\x14\n" +
+	"\x04tick\x18\x1e \x01(\rH\x00R\x04tick\x12\x1e\n" +
 	"\n" +
 	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
 	"\x05level\x18\x0f \x01(\rR\x05levelB\x04\n" +
@@ -2435,12 +2625,13 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
 	"\x04home\x18\a \x01(\rR\x04home\x12\x1b\n" +
-	"\bremember\x18\x98\x04 \x01(\bR\bremember\"\x97\x02\n" +
+	"\bremember\x18\x98\x04 \x01(\bR\bremember\"\xad\x02\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\x12&\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x14\n" +
+	"\x05reuse\x18\x05 \x01(\bR\x05reuse\x12&\n" +
 	"\x0emark_successor\x18\xcd\x01 \x01(\bR\rmarkSuccessor\x12/\n" +
 	"\x13mark_old_successors\x18\xd1\x03 \x01(\bR\x11markOldSuccessors\x12\x13\n" +
 	"\x04call\x18\xab\x04 \x01(\fR\x04call\x12&\n" +
@@ -2448,15 +2639,17 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\bBindCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
-	"\x0eshared_attempt\x18\xad\x04 \x01(\rR\rsharedAttempt\"Y\n" +
+	"\x0eshared_attempt\x18\xad\x04 \x01(\rR\rsharedAttempt\"o\n" +
 	"\tBoundCall\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\rR\x05until\x12\x19\n" +
 	"\ahighest\x18\xad\x04 \x01(\rR\ahighest\x12\x18\n" +
 	"\x04next\x18\xae\x04 \x01(\x06H\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next\"t\n" +
+	"\x05_next\"\x97\x01\n" +
 	"\x0fDeleteNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
-	"\ttombstone\x18\x02 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\x12\x19\n" +
+	"\ttombstone\x18\x02 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\x12!\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\"\x85\x01\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x14\n" +
@@ -2497,7 +2690,7 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
@@ -2510,57 +2703,60 @@ var file_clusterpb_cluster_proto_goTypes = []any{
 	(*ReplicaSet)(nil),       // 8: varve.cluster.ReplicaSet
 	(*Replica)(nil),          // 9: varve.cluster.Replica
 	(*Tombstone)(nil),        // 10: varve.cluster.Tombstone
-	(*Key)(nil),              // 11: varve.cluster.Key
-	(*Delta)(nil),            // 12: varve.cluster.Delta
-	(*Command)(nil),          // 13: varve.cluster.Command
-	(*Join)(nil),             // 14: varve.cluster.Join
-	(*UpdateNode)(nil),       // 15: varve.cluster.UpdateNode
-	(*RemoveNode)(nil),       // 16: varve.cluster.RemoveNode
-	(*ChangeReplicas)(nil),   // 17: varve.cluster.ChangeReplicas
-	(*ReplicaChange)(nil),    // 18: varve.cluster.ReplicaChange
-	(*CreateNamespace)(nil),  // 19: varve.cluster.CreateNamespace
-	(*BindCall)(nil),         // 20: varve.cluster.BindCall
-	(*BoundCall)(nil),        // 21: varve.cluster.BoundCall
-	(*DeleteNamespace)(nil),  // 22: varve.cluster.DeleteNamespace
-	(*Result)(nil),           // 23: varve.cluster.Result
-	(*varvepb.Settings)(nil), // 24: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 25: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 26: varve.v1.Error
+	(*FreedName)(nil),        // 11: varve.cluster.FreedName
+	(*RestClock)(nil),        // 12: varve.cluster.RestClock
+	(*Key)(nil),              // 13: varve.cluster.Key
+	(*Delta)(nil),            // 14: varve.cluster.Delta
+	(*Command)(nil),          // 15: varve.cluster.Command
+	(*Join)(nil),             // 16: varve.cluster.Join
+	(*UpdateNode)(nil),       // 17: varve.cluster.UpdateNode
+	(*RemoveNode)(nil),       // 18: varve.cluster.RemoveNode
+	(*ChangeReplicas)(nil),   // 19: varve.cluster.ChangeReplicas
+	(*ReplicaChange)(nil),    // 20: varve.cluster.ReplicaChange
+	(*CreateNamespace)(nil),  // 21: varve.cluster.CreateNamespace
+	(*BindCall)(nil),         // 22: varve.cluster.BindCall
+	(*BoundCall)(nil),        // 23: varve.cluster.BoundCall
+	(*DeleteNamespace)(nil),  // 24: varve.cluster.DeleteNamespace
+	(*Result)(nil),           // 25: varve.cluster.Result
+	(*varvepb.Settings)(nil), // 26: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 27: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 28: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
 	5,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	24, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	26, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
 	10, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
 	8,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
 	9,  // 4: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
 	0,  // 5: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	25, // 6: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	27, // 6: varve.cluster.Key.grants:type_name -> varve.v1.Grant
 	2,  // 7: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
 	7,  // 8: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
 	8,  // 9: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
-	11, // 10: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
+	13, // 10: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
 	3,  // 11: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
-	19, // 12: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	22, // 13: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	14, // 14: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	15, // 15: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	16, // 16: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	17, // 17: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
-	11, // 18: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	20, // 19: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
-	2,  // 20: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	18, // 21: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	3,  // 22: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 23: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	24, // 24: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	10, // 25: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	26, // 26: varve.cluster.Result.error:type_name -> varve.v1.Error
-	6,  // 27: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 12: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
+	21, // 13: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	24, // 14: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	16, // 15: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	17, // 16: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	18, // 17: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	19, // 18: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	13, // 19: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	22, // 20: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	2,  // 21: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	20, // 22: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	3,  // 23: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 24: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	26, // 25: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	10, // 26: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	28, // 27: varve.cluster.Result.error:type_name -> varve.v1.Error
+	6,  // 28: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -2568,7 +2764,7 @@ func file_clusterpb_cluster_proto_init() {
 	if File_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_clusterpb_cluster_proto_msgTypes[11].OneofWrappers = []any{
+	file_clusterpb_cluster_proto_msgTypes[13].OneofWrappers = []any{
 		(*Command_CreateNamespace)(nil),
 		(*Command_DeleteNamespace)(nil),
 		(*Command_Join)(nil),
@@ -2577,16 +2773,17 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_ChangeReplicas)(nil),
 		(*Command_PutKey)(nil),
 		(*Command_BindCall)(nil),
+		(*Command_Tick)(nil),
 	}
-	file_clusterpb_cluster_proto_msgTypes[13].OneofWrappers = []any{}
-	file_clusterpb_cluster_proto_msgTypes[19].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[15].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

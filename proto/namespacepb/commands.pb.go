@@ -1060,6 +1060,8 @@ type Begin struct {
 	WatchesSources bool `protobuf:"varint,355,opt,name=watches_sources,json=watchesSources,proto3" json:"watches_sources,omitempty"`
 	// It does no work while a commit of the same changes waits ahead of it, though they have no key.
 	WaitsForTwins bool `protobuf:"varint,356,opt,name=waits_for_twins,json=waitsForTwins,proto3" json:"waits_for_twins,omitempty"`
+	// For an upload: it shuts out the earlier attempts at its call, and any copy of this one.
+	Turn          *Turn `protobuf:"bytes,18,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1178,13 @@ func (x *Begin) GetWaitsForTwins() bool {
 		return x.WaitsForTwins
 	}
 	return false
+}
+
+func (x *Begin) GetTurn() *Turn {
+	if x != nil {
+		return x.Turn
+	}
+	return nil
 }
 
 type CommitTransaction struct {
@@ -5878,7 +5887,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x02 \x01(\tR\n" +
 	"protection\x124\n" +
-	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\x9b\x03\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xc6\x03\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -5891,7 +5900,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10exact_conditions\x18\xc5\x01 \x01(\bR\x0fexactConditions\x12\x17\n" +
 	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\x12(\n" +
 	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
-	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\"\xce\x02\n" +
+	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\x12)\n" +
+	"\x04turn\x18\x12 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\xce\x02\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -6459,119 +6469,120 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	3,   // 34: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
 	72,  // 35: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
 	73,  // 36: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	69,  // 37: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	70,  // 38: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	70,  // 39: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	68,  // 40: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	74,  // 41: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	14,  // 42: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	74,  // 43: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	75,  // 44: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	75,  // 45: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	53,  // 46: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	76,  // 47: varve.namespace.Change.change:type_name -> varve.v1.Change
-	77,  // 48: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	78,  // 49: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	79,  // 50: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	80,  // 51: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	67,  // 52: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	70,  // 53: varve.namespace.Result.error:type_name -> varve.v1.Error
-	81,  // 54: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	29,  // 55: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	28,  // 56: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	82,  // 57: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	83,  // 58: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	28,  // 59: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	84,  // 60: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	34,  // 61: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	35,  // 62: varve.namespace.Query.list:type_name -> varve.namespace.List
-	55,  // 63: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	56,  // 64: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	57,  // 65: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	36,  // 66: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	37,  // 67: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	38,  // 68: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	41,  // 69: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	42,  // 70: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	43,  // 71: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	49,  // 72: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	52,  // 73: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	85,  // 74: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	86,  // 75: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	87,  // 76: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	88,  // 77: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	32,  // 78: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	39,  // 79: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	61,  // 80: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	31,  // 81: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	68,  // 82: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	44,  // 83: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	89,  // 84: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	77,  // 85: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 86: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 87: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	65,  // 88: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	74,  // 89: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	74,  // 90: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	68,  // 91: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 92: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	74,  // 93: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	68,  // 94: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	74,  // 95: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	47,  // 96: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	45,  // 97: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	62,  // 98: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	68,  // 99: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	66,  // 100: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	74,  // 101: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	84,  // 102: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	45,  // 103: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	66,  // 104: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	74,  // 105: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	74,  // 106: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	66,  // 107: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	51,  // 108: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	63,  // 109: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	68,  // 110: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	64,  // 111: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	53,  // 112: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	80,  // 113: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	70,  // 114: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	59,  // 115: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	90,  // 116: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	91,  // 117: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	92,  // 118: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	60,  // 119: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	93,  // 120: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	94,  // 121: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	95,  // 122: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 123: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	44,  // 124: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	96,  // 125: varve.namespace.Answer.places:type_name -> varve.block.Place
-	50,  // 126: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	54,  // 127: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	97,  // 128: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	48,  // 129: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	98,  // 130: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	46,  // 131: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	33,  // 132: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	40,  // 133: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	99,  // 134: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	100, // 135: varve.namespace.Located.file:type_name -> varve.v1.File
-	96,  // 136: varve.namespace.Located.places:type_name -> varve.block.Place
-	78,  // 137: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	77,  // 138: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	96,  // 139: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	84,  // 140: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	66,  // 141: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	84,  // 142: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	71,  // 143: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	96,  // 144: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	145, // [145:145] is the sub-list for method output_type
-	145, // [145:145] is the sub-list for method input_type
-	145, // [145:145] is the sub-list for extension type_name
-	145, // [145:145] is the sub-list for extension extendee
-	0,   // [0:145] is the sub-list for field type_name
+	67,  // 37: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	69,  // 38: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	70,  // 39: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	70,  // 40: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	68,  // 41: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	74,  // 42: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	14,  // 43: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	74,  // 44: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	75,  // 45: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	75,  // 46: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	53,  // 47: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	76,  // 48: varve.namespace.Change.change:type_name -> varve.v1.Change
+	77,  // 49: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	78,  // 50: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	79,  // 51: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	80,  // 52: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	67,  // 53: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	70,  // 54: varve.namespace.Result.error:type_name -> varve.v1.Error
+	81,  // 55: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	29,  // 56: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	28,  // 57: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	82,  // 58: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	83,  // 59: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	28,  // 60: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	84,  // 61: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	34,  // 62: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	35,  // 63: varve.namespace.Query.list:type_name -> varve.namespace.List
+	55,  // 64: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	56,  // 65: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	57,  // 66: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	36,  // 67: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	37,  // 68: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	38,  // 69: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	41,  // 70: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	42,  // 71: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	43,  // 72: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	49,  // 73: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	52,  // 74: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	85,  // 75: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	86,  // 76: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	87,  // 77: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	88,  // 78: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	32,  // 79: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	39,  // 80: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	61,  // 81: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	31,  // 82: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	68,  // 83: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	44,  // 84: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	89,  // 85: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	77,  // 86: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 87: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 88: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	65,  // 89: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	74,  // 90: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	74,  // 91: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	68,  // 92: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 93: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	74,  // 94: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	68,  // 95: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	74,  // 96: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	47,  // 97: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	45,  // 98: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	62,  // 99: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	68,  // 100: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	66,  // 101: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	74,  // 102: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	84,  // 103: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	45,  // 104: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	66,  // 105: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	74,  // 106: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	74,  // 107: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	66,  // 108: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	51,  // 109: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	63,  // 110: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	68,  // 111: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	64,  // 112: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	53,  // 113: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	80,  // 114: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	70,  // 115: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	59,  // 116: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	90,  // 117: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	91,  // 118: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	92,  // 119: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	60,  // 120: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	93,  // 121: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	94,  // 122: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	95,  // 123: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 124: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	44,  // 125: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	96,  // 126: varve.namespace.Answer.places:type_name -> varve.block.Place
+	50,  // 127: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	54,  // 128: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	97,  // 129: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	48,  // 130: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	98,  // 131: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	46,  // 132: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	33,  // 133: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	40,  // 134: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	99,  // 135: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	100, // 136: varve.namespace.Located.file:type_name -> varve.v1.File
+	96,  // 137: varve.namespace.Located.places:type_name -> varve.block.Place
+	78,  // 138: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	77,  // 139: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	96,  // 140: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	84,  // 141: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	66,  // 142: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	84,  // 143: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	71,  // 144: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	96,  // 145: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	146, // [146:146] is the sub-list for method output_type
+	146, // [146:146] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
