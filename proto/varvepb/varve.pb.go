@@ -3027,7 +3027,9 @@ type CreateNamespaceRequest struct {
 	// Replicas of the namespace's group: 3 or 5. 0 means 3, or fewer in a cluster too small for that.
 	Replicas uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// A random ID above 2^32, which makes a retry safe. A gateway makes one up if it is left out.
-	Id            uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	// Takes a name that still rests after a deletion, which is otherwise a conflict. S3 cannot write there until the rest is over.
+	Reuse         bool `protobuf:"varint,5,opt,name=reuse,proto3" json:"reuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3088,6 +3090,13 @@ func (x *CreateNamespaceRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *CreateNamespaceRequest) GetReuse() bool {
+	if x != nil {
+		return x.Reuse
+	}
+	return false
 }
 
 type GetNamespaceRequest struct {
@@ -5709,7 +5718,7 @@ type CommitTransactionRequest struct {
 	// it what the transaction sees there, unless it was written on a condition. "theirs" leaves it as the newest version has it,
 	// unless a file was moved there.
 	OnConflict string `protobuf:"bytes,4,opt,name=on_conflict,json=onConflict,proto3" json:"on_conflict,omitempty"`
-	// Which branch of that name is meant. Without it, a name means the last branch that was given it.
+	// Which branch of that name is meant. Without it a name means its last branch, but is invalid for a day after an earlier one has ended.
 	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5786,7 +5795,7 @@ type TransactionRequest struct {
 	Transaction string                 `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// For the abort of a branch, which must not meet a later branch of the same name.
 	RequestId *RequestId `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// For an abort: which branch of that name is meant. Without it, a name means the last branch that was given it.
+	// For an abort: which branch of that name is meant, as for a commit.
 	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6560,12 +6569,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tsnapshots\x18\x11 \x01(\x04R\tsnapshots\x12\"\n" +
 	"\ftransactions\x18\x12 \x01(\x04R\ftransactions\x12\x1a\n" +
 	"\bbranches\x18T \x01(\x04R\bbranches\x12\x16\n" +
-	"\x06public\x18\x1e \x01(\bR\x06public\"\x88\x01\n" +
+	"\x06public\x18\x1e \x01(\bR\x06public\"\x9e\x01\n" +
 	"\x16CreateNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\bsettings\x18\x02 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\x06R\x02id\")\n" +
+	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05reuse\x18\x05 \x01(\bR\x05reuse\")\n" +
 	"\x13GetNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
 	"\x15ListNamespacesRequest\"M\n" +

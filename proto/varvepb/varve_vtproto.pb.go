@@ -1051,6 +1051,7 @@ func (m *CreateNamespaceRequest) CloneVT() *CreateNamespaceRequest {
 	r.Settings = m.Settings.CloneVT()
 	r.Replicas = m.Replicas
 	r.Id = m.Id
+	r.Reuse = m.Reuse
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4883,6 +4884,16 @@ func (m *CreateNamespaceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reuse {
+		i--
+		if m.Reuse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Id != 0 {
 		i -= 8
@@ -8924,6 +8935,9 @@ func (m *CreateNamespaceRequest) SizeVT() (n int) {
 	}
 	if m.Id != 0 {
 		n += 9
+	}
+	if m.Reuse {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16856,6 +16870,26 @@ func (m *CreateNamespaceRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reuse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reuse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
