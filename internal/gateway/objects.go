@@ -79,9 +79,9 @@ func (g *Gateway) CreateBucket(ctx context.Context, name string, call *clusterpb
 	return err
 }
 
-// DeleteBucket deletes a namespace that has no files. All attempts at a call, which may be nil, mean the same one. The turn may be nil too.
+// DeleteBucket deletes a namespace that has no files and keeps no older version. All attempts at a call, which may be nil, mean the same one. The turn may be nil too.
 func (g *Gateway) DeleteBucket(ctx context.Context, name string, call *clusterpb.BindCall, turn *pb.Turn) error {
-	r := &varvepb.DeleteNamespaceRequest{Name: name, IfEmpty: true}
+	r := &varvepb.DeleteNamespaceRequest{Name: name, IfEmpty: true, IfNoHistory: true}
 	if call != nil {
 		result, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_BindCall{BindCall: call}})
 		if err != nil {

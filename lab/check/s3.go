@@ -193,7 +193,7 @@ func (d s3Door) request(ctx context.Context, method, target string, body []byte,
 // failure gives an error the native code that docs/s3.md says it stands for.
 func (r s3Reply) failure() error {
 	code := map[string]string{
-		"NoSuchKey": client.NotFound, "NoSuchBucket": client.NotFound, "ListingExpired": client.NotFound, "PreconditionFailed": client.Conflict,
+		"NoSuchKey": client.NotFound, "NoSuchBucket": client.NotFound, "Gone": client.NotFound, "ListingExpired": client.NotFound, "PreconditionFailed": client.Conflict,
 		"ServiceUnavailable": client.Unavailable, "NoSuchUpload": client.Unavailable, "SlowDown": client.Overloaded,
 		"InsufficientStorage": client.Full, "InternalError": client.Unknown, "ObjectDamaged": client.Damaged,
 	}[r.Code]

@@ -52,7 +52,7 @@ func aListingEndsWithItsVersion(u user, c *harness.Cluster) {
 	c.Varve("mv", "varve://expired/b", "varve://expired/0").OK(u.t)
 	keepVersions(u, c, "expired", 1)
 	harness.Eventually(u.t, "expiry", func() error {
-		if a := u.do("GET /expired--v1", nil); a.code() != "NoSuchBucket" {
+		if a := u.do("GET /expired--v1", nil); a.code() != "Gone" {
 			return fmt.Errorf("%v", a)
 		}
 		return nil

@@ -48,7 +48,7 @@ func aDeleteThatFoundNothingDeletesNothingLater(u user, c *harness.Cluster) {
 			write := func() { u.ok("PUT "+path, nil) }
 			for _, call := range []func(){
 				func() { u.overtake(attempt, "", "DELETE "+path, nil, write) },
-				func() { u.overtake(attempt, "", "DELETE "+path, nil, write, "If-Match", emptyEtag) },
+				func() { u.overtake(attempt, "PreconditionFailed", "DELETE "+path, nil, write, "If-Match", emptyEtag) },
 				func() {
 					u.overtake(attempt, "", "POST "+bucket+"?delete", []byte("<Delete><Object><Key>a</Key></Object></Delete>"), write)
 				},
@@ -163,10 +163,11 @@ func aRefusedDeleteBucketErasesNothingLater(u user, _ *harness.Cluster) {
 	}
 }
 
-func aLateWriteStaysOutOfASuccessor(u user, _ *harness.Cluster) {
+func aLateWriteStaysOutOfASuccessor(u user, c *harness.Cluster) {
 	for _, line := range []string{"DELETE /heir/a", "PUT /heir/a"} {
 		u.overtake(2, "", line, nil, func() {
 			u.ok("DELETE /heir/a", nil)
+			forgetHistory(u, c, "heir")
 			for range 2 {
 				u.ok("DELETE /heir", nil)
 				u.ok("PUT /heir", nil)
@@ -177,11 +178,11 @@ func aLateWriteStaysOutOfASuccessor(u user, _ *harness.Cluster) {
 	}
 }
 
-func aRetryGoesOnInASuccessor(u user, _ *harness.Cluster) {
+func aRetryGoesOnInASuccessor(u user, c *harness.Cluster) {
 	u.ok("PUT /again/a", nil, asAttempt("id", 1)...)
-	for _, line := range []string{"DELETE /again/a", "DELETE /again", "PUT /again"} {
-		u.ok(line, nil)
-	}
+	u.ok("DELETE /again/a", nil)
+	forgetHistory(u, c, "again")
+	u.makeAgain("/again")
 	u.ok("PUT /again/a", nil, asAttempt("id", 2)...)
 	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /again/a", nil).status == http.StatusOK, "a write that was applied is applied again in its bucket's successor")
 }
@@ -191,7 +192,7 @@ func asFork(attempt int) []string {
 	return asAttempt("id", attempt, "User-Agent", "aws-sdk-cpp/1.11.920")
 }
 
-func forkedJobsMakeAndDeleteOneBucketInTurn(u user, _ *harness.Cluster) {
+func forkedJobsMakeAndDeleteOneBucketInTurn(u user, c *harness.Cluster) {
 	call := func(line string) answer {
 		if a := u.do(line, nil, asFork(1)...); a.code() != "InternalError" {
 			return a
@@ -203,6 +204,7 @@ func forkedJobsMakeAndDeleteOneBucketInTurn(u user, _ *harness.Cluster) {
 			u.t.Fatalf("job %d got %v", job, made)
 		}
 		u.keepVersion("/forks-scratch")
+		forgetHistory(u, c, "forks-scratch")
 		deleted := call("DELETE /forks-scratch")
 		if job > 0 {
 			knownbug.Expect(u.t, "s3-forks-delete-a-bucket", deleted.code() == "InternalError", "a forked job cannot delete a bucket of a name that a sibling has deleted")

@@ -42,9 +42,9 @@ func TestAVersionIDOfADeletedBucketFindsNothingInItsSuccessor(t *testing.T) {
 		must(t, err)
 		u.ok("DELETE /tiles/a?versionId="+id, nil)
 		u.ok("DELETE "+upload, nil)
-		u.ok("DELETE /tiles", nil)
+		must(t, c.Client().DeleteNamespace(t.Context(), "tiles"))
 	}
 	u.ok("PUT /tiles", nil)
 	u.ok("PUT /tiles/a", nil)
-	u.want("NoSuchBucket", "GET /tiles--"+ids[1]+"/a", nil)
+	u.want("Gone", "GET /tiles--"+ids[1]+"/a", nil)
 }

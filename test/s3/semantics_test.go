@@ -61,6 +61,7 @@ func onlyOneConditionalWriteWins(u user, c *harness.Cluster) {
 		u.want("PreconditionFailed", "DELETE "+path, nil, "If-Match", `"other"`)
 		u.ok("DELETE "+path, nil, condition...)
 		u.want("NoSuchKey", "PUT "+path, nil, condition...)
+		u.want("PreconditionFailed", "DELETE "+path, nil, condition...)
 	}
 }
 
@@ -106,15 +107,17 @@ func versionsAndSnapshotsNeverChange(u user, c *harness.Cluster) {
 		u.ok("GET "+bucket+"/a?versionId=v1", nil)
 		u.want("NoSuchVersion", "GET "+bucket+"/a?versionId=v2", nil)
 	}
-	for _, bucket := range []string{"frozen--v3", "frozen--other", "frozen--txn-00000000", "frozen--", "thawed"} {
-		u.want("NoSuchBucket", "GET /"+bucket+"/a", nil)
-		u.want("NoSuchBucket", "GET /"+bucket+"/a?versionId=v1", nil)
+	for bucket, code := range map[string]string{
+		"frozen--v3": "Gone", "frozen--other": "Gone", "frozen--txn-00000000": "Gone", "frozen--": "NoSuchBucket", "thawed": "NoSuchBucket",
+	} {
+		u.want(code, "GET /"+bucket+"/a", nil)
+		u.want(code, "GET /"+bucket+"/a?versionId=v1", nil)
 	}
 	txn, ended := begin(u, c, "frozen", 0)
 	u.ok("GET "+ended+"/a?versionId=v2", nil)
 	must(u.t, txn.Abort(u.t.Context()))
-	u.want("NoSuchBucket", "PUT "+ended+"/a", []byte("late"))
-	u.want("NoSuchBucket", "DELETE "+ended+"/a", nil)
+	u.want("Gone", "PUT "+ended+"/a", []byte("late"))
+	u.want("Gone", "DELETE "+ended+"/a", nil)
 }
 
 func aListingOfABranchIsOfOneState(u user, c *harness.Cluster) {
@@ -135,7 +138,7 @@ func aListingOfABranchIsOfOneState(u user, c *harness.Cluster) {
 
 func aBranchIsABucket(u user, c *harness.Cluster) {
 	u.ok("PUT /branched/a", []byte("base"))
-	u.want("NoSuchBucket", "PUT /branched--work/a", nil)
+	u.want("Gone", "PUT /branched--work/a", nil)
 	c.Varve("branch", "create", "varve://branched", "work").OK(u.t)
 	u.ok("PUT /branched--work", nil)
 	u.ok("PUT /branched--work/b", nil, "X-Amz-Copy-Source", "branched--work/a")
@@ -150,7 +153,7 @@ func aBranchIsABucket(u user, c *harness.Cluster) {
 	if keys, got := u.ok("GET /branched", nil).text("Key"), u.ok("GET /branched/c", nil); keys != "b c picked" || string(got.body) != "part" {
 		u.t.Errorf("after the merge there are %q, and c is %v", keys, got)
 	}
-	u.want("NoSuchBucket", "PUT /branched--work/a", nil)
+	u.want("Gone", "PUT /branched--work/a", nil)
 }
 
 func pagesAreOfOneVersion(u user, c *harness.Cluster) {
@@ -194,7 +197,7 @@ func whatIsNotSupportedIsRefused(u user, c *harness.Cluster) {
 	}
 }
 
-func onlyAnEmptyBucketIsDeleted(u user, _ *harness.Cluster) {
+func onlyAnEmptyBucketIsDeleted(u user, c *harness.Cluster) {
 	u.ok("PUT /emptied/a", []byte("1"))
 	u.ok("PUT /emptied/a", []byte("2"))
 	u.beginUpload("/emptied/b", []byte("part"))
@@ -202,6 +205,9 @@ func onlyAnEmptyBucketIsDeleted(u user, _ *harness.Cluster) {
 	u.want("NotImplemented", "DELETE /emptied/a?versionId=v1", nil)
 	u.want("NotImplemented", "DELETE /emptied/a?versionId=v2", nil)
 	u.ok("POST /emptied?delete", deletionOf("a</Key><VersionId>v2</VersionId><Key>a", "a</Key><VersionId>v1</VersionId><Key>a"))
+	u.want("BucketNotEmpty", "DELETE /emptied", nil)
+	u.wantObject("/emptied--v1/a", "1")
+	forgetHistory(u, c, "emptied")
 	u.ok("DELETE /emptied", nil)
 	u.want("NoSuchBucket", "GET /emptied", nil)
 	u.ok("PUT /emptied", nil)
@@ -224,7 +230,7 @@ func anUploadLivesWhileItsPartsCome(u user, c *harness.Cluster) {
 		}
 		return nil
 	})
-	u.want("NoSuchBucket", "PUT "+upload+"&partNumber=1", []byte("late"))
+	u.want("Gone", "PUT "+upload+"&partNumber=1", []byte("late"))
 }
 
 func aVersionIsReadWhileAnyRetainedTreeHasIt(u user, c *harness.Cluster) {
@@ -234,14 +240,14 @@ func aVersionIsReadWhileAnyRetainedTreeHasIt(u user, c *harness.Cluster) {
 	_, err := c.Client().UpdateNamespace(u.t.Context(), "expiring", client.Settings{KeepVersions: new(uint64(2))})
 	must(u.t, err)
 	harness.Eventually(u.t, "expiry", func() error {
-		if a := u.do("GET /expiring--v4", nil); a.code() != "NoSuchBucket" {
+		if a := u.do("GET /expiring--v4", nil); a.code() != "Gone" {
 			return fmt.Errorf("%v", a)
 		}
 		return nil
 	})
 	u.ok("GET /expiring/dead?versionId=v2", nil)
 	u.ok("GET /expiring/living?versionId=v3", nil)
-	u.want("NoSuchVersion", "GET /expiring/gone?versionId=v1", nil)
+	u.want("Gone", "GET /expiring/gone?versionId=v1", nil)
 	u.want("NoSuchVersion", "GET /expiring/living?versionId=v5", nil)
 	if ids := u.ok("GET /expiring?versions", nil).text("VersionId"); ids != "v6 v2 v4 v3 v5" {
 		u.t.Errorf("the versions are %s", ids)

@@ -106,7 +106,7 @@ func (r *request) deleteBucket() error {
 	r.final = errs.Is(err, errs.Conflict) || errs.Is(err, errs.NotFound)
 	switch {
 	case errs.Is(err, errs.Conflict):
-		return refusal(http.StatusConflict, "BucketNotEmpty", "%s", errs.From(err, "").Message)
+		return refusal(http.StatusConflict, "BucketNotEmpty", "%s. `varve ns rm` deletes a bucket with its history", errs.From(err, "").Message)
 	case (err == nil || r.final) && r.sharesIDs() && r.requestName() != nil && r.nameIsTaken():
 		return errWhoseCall()
 	}

@@ -77,7 +77,7 @@ func (r *request) mayHaveSucceeded(failure error) bool {
 // this one's failure, which may be nil.
 func (r *request) findEarlier(failure error) (*pb.Key, error) {
 	refused := failure != nil &&
-		slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed, http.StatusNotImplemented}, translate(failure).StatusCode())
+		slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusGone, http.StatusPreconditionFailed, http.StatusNotImplemented}, translate(failure).StatusCode())
 	switch {
 	case r.attempt() == nil || failure != nil && !refused && r.outcome == nil:
 		return nil, failure
@@ -102,7 +102,8 @@ func (r *request) findEarlier(failure error) (*pb.Key, error) {
 // earlier attempt, or another process's write. To apply it would be wrong in the one case, and to acknowledge it in the other,
 // unless it has no condition and would change nothing.
 func (r *request) checkStanding(changes []*pb.Change) (version uint64, _ error) {
-	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil {
+	deletesOnCondition := func(c *pb.Change) bool { return c.Change.GetDelete() != nil && !c.Change.GetDelete().MissingOk }
+	if r.Header["If-Match"] != nil || r.Header["If-None-Match"] != nil || slices.ContainsFunc(changes, deletesOnCondition) {
 		return 0, errWhoseCall()
 	}
 	for _, change := range changes {

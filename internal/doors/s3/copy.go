@@ -54,7 +54,7 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 		return nil, err
 	}
 	if s.Download, err = r.openVersion(r.gateway.Peek, s.address(detail), versionID); err != nil {
-		return nil, err
+		return nil, s.explainAbsence(err)
 	}
 	if r.checkRead(s.Download, copySourcePrefix) != nil {
 		return nil, s3err.GetAPIError(s3err.ErrPreconditionFailed)

@@ -154,31 +154,45 @@ func (r *request) deleteOnce(deletions []*deletion) (version uint64, err error) 
 
 // deleteAll makes one commit of the deletions that are not refused. It makes no version if there was nothing to delete.
 func (r *request) deleteAll(deletions []*deletion) (version uint64, err error) {
-	var changes []*pb.Change
-	for _, d := range deletions {
-		change, err := r.planDeletion(d, deletions)
-		if err != nil {
-			return 0, err
-		} else if change != nil {
-			changes = append(changes, change)
-		}
-	}
-	if len(changes) == 0 {
+	changes, err := r.planDeletions(deletions)
+	if err != nil {
+		return 0, err
+	} else if len(changes) == 0 {
 		return 0, r.checkBucket(r.location)
 	}
 	version, err = r.publish(r.ref, nil, changes...)
 	switch e := errs.From(err, errs.Unknown); {
 	case lostRace(err):
-		return 0, errRace()
+		// What came between may have left every condition false, or may have the very ETag that was asked for.
+		if changes, err = r.planDeletions(deletions); err == nil && len(changes) > 0 {
+			err = errRace()
+		}
+		return 0, err
 	case e.GetCode() == errs.NotFound && e.Settled && !e.StaleRequest && r.ref == "":
 		return 0, nil // The log found none of the keys.
 	}
 	return version, err
 }
 
+func (r *request) planDeletions(deletions []*deletion) (changes []*pb.Change, _ error) {
+	for _, d := range deletions {
+		change, err := r.planDeletion(d, deletions)
+		if err != nil {
+			return nil, err
+		} else if change != nil {
+			changes = append(changes, change)
+		}
+	}
+	return changes, nil
+}
+
 // planDeletion returns no change if the deletion is refused, or has nothing to do. An error fails them all.
+// A condition on an absent object is false, or two deletions could both win on it.
 func (r *request) planDeletion(d *deletion, all []*deletion) (*pb.Change, error) {
 	if namespace.CheckKey(d.Key) != nil {
+		if d.conditional() {
+			d.refusal = s3err.GetAPIError(s3err.ErrPreconditionFailed)
+		}
 		return nil, nil // No object has that key.
 	}
 	gone := &varvepb.Delete{MissingOk: !d.conditional()}
@@ -192,9 +206,7 @@ func (r *request) planDeletion(d *deletion, all []*deletion) (*pb.Change, error)
 		return nil, err
 	case d.VersionId != "" && (err != nil || !r.isVersionID(d.VersionId, found.File.Version)):
 		d.refusal = errHistory()
-	case err != nil:
-		return nil, nil
-	case d.ETag != "" && !matches(d.ETag, found) || d.Size != "" && d.Size != strconv.FormatUint(found.File.Size, 10) ||
+	case err != nil || d.ETag != "" && !matches(d.ETag, found) || d.Size != "" && d.Size != strconv.FormatUint(found.File.Size, 10) ||
 		d.LastModifiedTime != "" && !sameSecond(d.LastModifiedTime, modified(found)):
 		d.refusal = s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	case d.VersionId != "":

@@ -54,7 +54,7 @@ func (r *request) turn() *pb.Turn {
 func (r *request) refuseCall(failure error) error {
 	named := translate(failure)
 	// These go by what was found, so that a proxy's copy of a first attempt might fare otherwise.
-	passing := slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed, http.StatusNotImplemented}, named.StatusCode())
+	passing := slices.Contains([]int{http.StatusNotFound, http.StatusConflict, http.StatusGone, http.StatusPreconditionFailed, http.StatusNotImplemented}, named.StatusCode())
 	why := named.BaseError().Code + ": " + named.BaseError().Description
 	switch {
 	case r.final || r.Method == http.MethodGet || r.Method == http.MethodHead || named.BaseError().Code == "InternalError":

@@ -32,6 +32,20 @@ func invalidArgument(format string, args ...any) error {
 
 func (l location) errNoBucket() error { return s3err.GetBucketErr(s3err.ErrNoSuchBucket, l.bucket) }
 
+// errGone is no 404, which tools take for an absent key: Zarr would read zeros, and a listing would be empty.
+func errGone(format string, args ...any) error { return refusal(http.StatusGone, "Gone", format, args...) }
+
+// explainAbsence names the failure to find a bucket. One with a ref is taken to have gone, since what has ended is in time forgotten.
+func (l location) explainAbsence(err error) error {
+	switch {
+	case !errs.Is(err, errs.NotFound) || noSuchKey(err):
+		return err
+	case l.ref == "":
+		return translate(err)
+	}
+	return errGone("%s has gone, or never was: %s", l.bucket, errs.From(err, "").Message)
+}
+
 // translate gives an error its name in S3. Only a 500 leaves a write in doubt.
 func translate(err error) s3err.S3Error {
 	if named, ok := errors.AsType[s3err.S3Error](err); ok {

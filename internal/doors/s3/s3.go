@@ -129,7 +129,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		}
 	}()
 	if err := r.serve(); err != nil {
-		WriteError(r.w, req, r.refuseCall(err))
+		WriteError(r.w, req, r.explainAbsence(r.refuseCall(err)))
 	}
 }
 

@@ -111,6 +111,8 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 		}
 		// If that version has expired meanwhile, the next may still have the object.
 		switch d, err := at(names.VersionRef(ns.Oldest)); {
+		case noSuchKey(err) && version != 0 && version < ns.Oldest:
+			return nil, errGone("version %d has expired, and no version that is kept has %.200q as it was then", version, a.Path)
 		case noSuchKey(err):
 			return nil, s3err.GetNoSuchVersionErr(a.Path, id)
 		case !errs.Is(err, errs.NotFound):
