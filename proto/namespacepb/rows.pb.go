@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Header struct {
@@ -175,6 +175,8 @@ type Header struct {
 	RaisesCopies  bool      `protobuf:"varint,586,opt,name=raises_copies,json=raisesCopies,proto3" json:"raises_copies,omitempty"`
 	RaisesStripes bool      `protobuf:"varint,587,opt,name=raises_stripes,json=raisesStripes,proto3" json:"raises_stripes,omitempty"`
 	Freezes       []*Freeze `protobuf:"bytes,513,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	// Kept from level 1 on, so that a description need not go through the leases.
+	Open          *OpenCounts `protobuf:"bytes,45,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +631,74 @@ func (x *Header) GetFreezes() []*Freeze {
 	return nil
 }
 
+func (x *Header) GetOpen() *OpenCounts {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+// OpenCounts sum up the leases, as a namespace's description has them.
+type OpenCounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transactions  uint64                 `protobuf:"varint,1,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	Branches      uint64                 `protobuf:"varint,2,opt,name=branches,proto3" json:"branches,omitempty"`
+	StagedBytes   uint64                 `protobuf:"varint,3,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenCounts) Reset() {
+	*x = OpenCounts{}
+	mi := &file_namespacepb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenCounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenCounts) ProtoMessage() {}
+
+func (x *OpenCounts) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenCounts.ProtoReflect.Descriptor instead.
+func (*OpenCounts) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OpenCounts) GetTransactions() uint64 {
+	if x != nil {
+		return x.Transactions
+	}
+	return 0
+}
+
+func (x *OpenCounts) GetBranches() uint64 {
+	if x != nil {
+		return x.Branches
+	}
+	return 0
+}
+
+func (x *OpenCounts) GetStagedBytes() uint64 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
+}
+
 // Freeze keeps the writers of an overtaken write's sources waiting until its next attempt.
 type Freeze struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -645,7 +715,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_namespacepb_rows_proto_msgTypes[1]
+	mi := &file_namespacepb_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +727,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[1]
+	mi := &file_namespacepb_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +740,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{1}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Freeze) GetNonce() []byte {
@@ -750,7 +820,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_namespacepb_rows_proto_msgTypes[2]
+	mi := &file_namespacepb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +832,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[2]
+	mi := &file_namespacepb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +845,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{2}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StagedCommit) GetLease() uint64 {
@@ -975,7 +1045,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_namespacepb_rows_proto_msgTypes[3]
+	mi := &file_namespacepb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1057,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[3]
+	mi := &file_namespacepb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1070,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{3}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *File) GetBirth() uint64 {
@@ -1076,7 +1146,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_namespacepb_rows_proto_msgTypes[4]
+	mi := &file_namespacepb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1158,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[4]
+	mi := &file_namespacepb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1171,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Block) GetPack() *blockpb.PackId {
@@ -1160,7 +1230,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_namespacepb_rows_proto_msgTypes[5]
+	mi := &file_namespacepb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1242,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[5]
+	mi := &file_namespacepb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1255,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pack) GetPack() *blockpb.Pack {
@@ -1222,7 +1292,7 @@ type Fallback struct {
 
 func (x *Fallback) Reset() {
 	*x = Fallback{}
-	mi := &file_namespacepb_rows_proto_msgTypes[6]
+	mi := &file_namespacepb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1304,7 @@ func (x *Fallback) String() string {
 func (*Fallback) ProtoMessage() {}
 
 func (x *Fallback) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[6]
+	mi := &file_namespacepb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1317,7 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
 func (*Fallback) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fallback) GetPack() *blockpb.Pack {
@@ -1276,7 +1346,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1358,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1371,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Layout) GetPacks() uint64 {
@@ -1328,7 +1398,7 @@ type Contents struct {
 
 func (x *Contents) Reset() {
 	*x = Contents{}
-	mi := &file_namespacepb_rows_proto_msgTypes[8]
+	mi := &file_namespacepb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1410,7 @@ func (x *Contents) String() string {
 func (*Contents) ProtoMessage() {}
 
 func (x *Contents) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[8]
+	mi := &file_namespacepb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1423,7 @@ func (x *Contents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contents.ProtoReflect.Descriptor instead.
 func (*Contents) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Contents) GetBlocks() []*blockpb.Block {
@@ -1374,7 +1444,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_namespacepb_rows_proto_msgTypes[9]
+	mi := &file_namespacepb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1456,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[9]
+	mi := &file_namespacepb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1469,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *History) GetLoggedMs() uint64 {
@@ -1426,7 +1496,7 @@ type HistoryTime struct {
 
 func (x *HistoryTime) Reset() {
 	*x = HistoryTime{}
-	mi := &file_namespacepb_rows_proto_msgTypes[10]
+	mi := &file_namespacepb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1508,7 @@ func (x *HistoryTime) String() string {
 func (*HistoryTime) ProtoMessage() {}
 
 func (x *HistoryTime) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[10]
+	mi := &file_namespacepb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1521,7 @@ func (x *HistoryTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryTime.ProtoReflect.Descriptor instead.
 func (*HistoryTime) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryTime) GetLoggedMs() uint64 {
@@ -1480,7 +1550,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_namespacepb_rows_proto_msgTypes[11]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1562,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[11]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1575,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Version) GetUnixMs() int64 {
@@ -1584,7 +1654,7 @@ type Changed struct {
 
 func (x *Changed) Reset() {
 	*x = Changed{}
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1666,7 @@ func (x *Changed) String() string {
 func (*Changed) ProtoMessage() {}
 
 func (x *Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1679,7 @@ func (x *Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changed.ProtoReflect.Descriptor instead.
 func (*Changed) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Changed) GetPath() string {
@@ -1667,7 +1737,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1749,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1762,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Snapshot) GetVersion() uint64 {
@@ -1738,7 +1808,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1820,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1833,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pin) GetCount() uint64 {
@@ -1799,7 +1869,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1881,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1894,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cleanup) GetFrom() []byte {
@@ -1850,7 +1920,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1932,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1945,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 type Lease struct {
@@ -1903,7 +1973,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1985,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1998,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2067,7 +2137,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2149,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2162,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Transaction) GetRef() string {
@@ -2328,7 +2398,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2410,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2423,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2397,7 +2467,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2479,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2492,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Source) GetRef() string {
@@ -2465,7 +2535,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2547,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2560,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -2556,7 +2626,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2638,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2651,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -2644,7 +2714,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2726,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2739,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Intent) GetFile() *File {
@@ -2776,7 +2846,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2858,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2871,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -2871,7 +2941,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2953,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2966,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3024,7 +3094,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3106,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3119,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3084,7 +3154,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3166,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3179,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3172,7 +3242,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3254,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3267,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3241,7 +3311,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3323,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3336,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Turn) GetName() []byte {
@@ -3287,7 +3357,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xb6\x10\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xe7\x10\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
@@ -3358,7 +3428,13 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\x12$\n" +
 	"\rraises_copies\x18\xca\x04 \x01(\bR\fraisesCopies\x12&\n" +
 	"\x0eraises_stripes\x18\xcb\x04 \x01(\bR\rraisesStripes\x122\n" +
-	"\afreezes\x18\x81\x04 \x03(\v2\x17.varve.namespace.FreezeR\afreezes\"k\n" +
+	"\afreezes\x18\x81\x04 \x03(\v2\x17.varve.namespace.FreezeR\afreezes\x12/\n" +
+	"\x04open\x18- \x01(\v2\x1b.varve.namespace.OpenCountsR\x04open\"o\n" +
+	"\n" +
+	"OpenCounts\x12\"\n" +
+	"\ftransactions\x18\x01 \x01(\x04R\ftransactions\x12\x1a\n" +
+	"\bbranches\x18\x02 \x01(\x04R\bbranches\x12!\n" +
+	"\fstaged_bytes\x18\x03 \x01(\x04R\vstagedBytes\"k\n" +
 	"\x06Freeze\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1a\n" +
@@ -3613,89 +3689,91 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
-	(*Freeze)(nil),                // 2: varve.namespace.Freeze
-	(*StagedCommit)(nil),          // 3: varve.namespace.StagedCommit
-	(*File)(nil),                  // 4: varve.namespace.File
-	(*Block)(nil),                 // 5: varve.namespace.Block
-	(*Pack)(nil),                  // 6: varve.namespace.Pack
-	(*Fallback)(nil),              // 7: varve.namespace.Fallback
-	(*Layout)(nil),                // 8: varve.namespace.Layout
-	(*Contents)(nil),              // 9: varve.namespace.Contents
-	(*History)(nil),               // 10: varve.namespace.History
-	(*HistoryTime)(nil),           // 11: varve.namespace.HistoryTime
-	(*Version)(nil),               // 12: varve.namespace.Version
-	(*Changed)(nil),               // 13: varve.namespace.Changed
-	(*Snapshot)(nil),              // 14: varve.namespace.Snapshot
-	(*Pin)(nil),                   // 15: varve.namespace.Pin
-	(*Cleanup)(nil),               // 16: varve.namespace.Cleanup
-	(*Mark)(nil),                  // 17: varve.namespace.Mark
-	(*Lease)(nil),                 // 18: varve.namespace.Lease
-	(*Transaction)(nil),           // 19: varve.namespace.Transaction
-	(*Sources)(nil),               // 20: varve.namespace.Sources
-	(*Source)(nil),                // 21: varve.namespace.Source
-	(*Job)(nil),                   // 22: varve.namespace.Job
-	(*Waiter)(nil),                // 23: varve.namespace.Waiter
-	(*Intent)(nil),                // 24: varve.namespace.Intent
-	(*Fate)(nil),                  // 25: varve.namespace.Fate
-	(*Store)(nil),                 // 26: varve.namespace.Store
-	(*Outcomes)(nil),              // 27: varve.namespace.Outcomes
-	(*Key)(nil),                   // 28: varve.namespace.Key
-	(*Attempt)(nil),               // 29: varve.namespace.Attempt
-	(*Turn)(nil),                  // 30: varve.namespace.Turn
-	(*varvepb.Settings)(nil),      // 31: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 32: varve.block.PackId
-	(*blockpb.Block)(nil),         // 33: varve.block.Block
-	(*Object)(nil),                // 34: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 35: varve.block.Pack
-	(*varvepb.Error)(nil),         // 36: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 37: varve.v1.CommitOptions
-	(*Upload)(nil),                // 38: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 39: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 40: varve.v1.RequestId
-	(*Completion)(nil),            // 41: varve.namespace.Completion
+	(*OpenCounts)(nil),            // 2: varve.namespace.OpenCounts
+	(*Freeze)(nil),                // 3: varve.namespace.Freeze
+	(*StagedCommit)(nil),          // 4: varve.namespace.StagedCommit
+	(*File)(nil),                  // 5: varve.namespace.File
+	(*Block)(nil),                 // 6: varve.namespace.Block
+	(*Pack)(nil),                  // 7: varve.namespace.Pack
+	(*Fallback)(nil),              // 8: varve.namespace.Fallback
+	(*Layout)(nil),                // 9: varve.namespace.Layout
+	(*Contents)(nil),              // 10: varve.namespace.Contents
+	(*History)(nil),               // 11: varve.namespace.History
+	(*HistoryTime)(nil),           // 12: varve.namespace.HistoryTime
+	(*Version)(nil),               // 13: varve.namespace.Version
+	(*Changed)(nil),               // 14: varve.namespace.Changed
+	(*Snapshot)(nil),              // 15: varve.namespace.Snapshot
+	(*Pin)(nil),                   // 16: varve.namespace.Pin
+	(*Cleanup)(nil),               // 17: varve.namespace.Cleanup
+	(*Mark)(nil),                  // 18: varve.namespace.Mark
+	(*Lease)(nil),                 // 19: varve.namespace.Lease
+	(*Transaction)(nil),           // 20: varve.namespace.Transaction
+	(*Sources)(nil),               // 21: varve.namespace.Sources
+	(*Source)(nil),                // 22: varve.namespace.Source
+	(*Job)(nil),                   // 23: varve.namespace.Job
+	(*Waiter)(nil),                // 24: varve.namespace.Waiter
+	(*Intent)(nil),                // 25: varve.namespace.Intent
+	(*Fate)(nil),                  // 26: varve.namespace.Fate
+	(*Store)(nil),                 // 27: varve.namespace.Store
+	(*Outcomes)(nil),              // 28: varve.namespace.Outcomes
+	(*Key)(nil),                   // 29: varve.namespace.Key
+	(*Attempt)(nil),               // 30: varve.namespace.Attempt
+	(*Turn)(nil),                  // 31: varve.namespace.Turn
+	(*varvepb.Settings)(nil),      // 32: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 33: varve.block.PackId
+	(*blockpb.Block)(nil),         // 34: varve.block.Block
+	(*Object)(nil),                // 35: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 36: varve.block.Pack
+	(*varvepb.Error)(nil),         // 37: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 38: varve.v1.CommitOptions
+	(*Upload)(nil),                // 39: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 40: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 41: varve.v1.RequestId
+	(*Completion)(nil),            // 42: varve.namespace.Completion
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	31, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
-	3,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
-	2,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
-	32, // 3: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	33, // 4: varve.namespace.File.blocks:type_name -> varve.block.Block
-	34, // 5: varve.namespace.File.object:type_name -> varve.namespace.Object
-	32, // 6: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	35, // 7: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	35, // 8: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	33, // 9: varve.namespace.Contents.blocks:type_name -> varve.block.Block
-	12, // 10: varve.namespace.History.versions:type_name -> varve.namespace.Version
-	13, // 11: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
-	12, // 12: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	19, // 13: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
-	0,  // 14: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	22, // 15: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	36, // 16: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	37, // 17: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	38, // 18: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	34, // 19: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	29, // 20: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	20, // 21: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	21, // 22: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	39, // 23: varve.namespace.Job.change:type_name -> varve.v1.Change
-	23, // 24: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	40, // 25: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	39, // 26: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	4,  // 27: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	36, // 28: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	41, // 29: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	29, // 30: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	30, // 31: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	32, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
+	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
+	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
+	33, // 4: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	34, // 5: varve.namespace.File.blocks:type_name -> varve.block.Block
+	35, // 6: varve.namespace.File.object:type_name -> varve.namespace.Object
+	33, // 7: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	36, // 8: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	36, // 9: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	34, // 10: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	13, // 11: varve.namespace.History.versions:type_name -> varve.namespace.Version
+	14, // 12: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
+	13, // 13: varve.namespace.Pin.version:type_name -> varve.namespace.Version
+	20, // 14: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	0,  // 15: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
+	23, // 16: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	37, // 17: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	38, // 18: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	39, // 19: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	35, // 20: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	30, // 21: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	21, // 22: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	22, // 23: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	40, // 24: varve.namespace.Job.change:type_name -> varve.v1.Change
+	24, // 25: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	41, // 26: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	40, // 27: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	5,  // 28: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	37, // 29: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	42, // 30: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	30, // 31: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	31, // 32: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -3704,15 +3782,15 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[21].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[23].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[22].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

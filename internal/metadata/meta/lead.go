@@ -187,16 +187,11 @@ func (s *Server) advance(r *replica, endings []*pb.EndLease) {
 }
 
 // idleLeases finds the leases, and so the transactions, that their holders have left.
-func (s *Server) idleLeases(r *replica, loggedMs uint64) (endings []*pb.EndLease) {
+func (s *Server) idleLeases(r *replica, loggedMs uint64) []*pb.EndLease {
 	rows, err := s.host.View(r.group)
 	if err != nil {
 		return nil
 	}
 	defer rows.Close()
-	for _, lease := range namespace.OpenLeases(rows) {
-		if namespace.Idle(lease, loggedMs) && len(endings) < maxEndingsAtOnce && rows.Err() == nil {
-			endings = append(endings, &pb.EndLease{Lease: lease.Id, RenewalsSeen: &lease.Renewals})
-		}
-	}
-	return endings
+	return r.machine.IdleLeases(rows, loggedMs, maxEndingsAtOnce)
 }

@@ -244,8 +244,8 @@ func (s *Server) propose(c call) {
 		return
 	}
 	done = s.secondResult(c.Group, done)
-	// A replica that does not lead must say who does, whatever its own disk has.
-	if err := s.admitToRoom(c.Group, c.Body); err != nil {
+	// A replica that does not lead must say who does, whatever its own disk and rows have.
+	if err := cmp.Or(s.admitToRoom(c.Group, c.Body), r.machine.Admit(c.Body)); err != nil {
 		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
 			c.refuse(err)
 			return

@@ -28,7 +28,7 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 		return failed(errs.New(errs.Conflict, "the name %q was given to a snapshot, and so can never be a branch's", name))
 	case s.leaseOf(name) != 0:
 		return failed(errs.New(errs.Conflict, "there is already a branch %q", name))
-	case s.countBranches() >= maxBranches:
+	case s.leases.branches >= maxBranches:
 		return failed(errs.New(errs.Full, "the namespace has %d branches; merge or delete some", maxBranches))
 	}
 	base, err := resolve(s.rows, s.header, begin.Ref)
@@ -42,15 +42,6 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 		result.Outcome.BranchId = new(s.index)
 	}
 	return result
-}
-
-func (s step) countBranches() (branches int) {
-	for _, lease := range s.leases.open {
-		if lease.Transaction.GetBranch() {
-			branches++
-		}
-	}
-	return branches
 }
 
 // namesBranch reports whether a name has ever been a branch's. A replica that finds a snapshot under a name may

@@ -16,19 +16,20 @@ const (
 	ownForEachFree = 7
 	// MaxEndings bounds the leases that end beside one command.
 	MaxEndings = 64
-	fewLeases  = 256
 )
 
 // leases are the open ones. A lease that is not here has ended, or was never opened; either way no
-// pack written under it can enter the state.
+// pack written under it can enter the state. No entry goes through them: what it needs to know of all is in their totals.
 type leases struct {
 	open    map[uint64]*pb.Lease
 	changed map[uint64]struct{}
+	*totals
 }
 
 func loadLeases(rows *tables.Reader) leases {
-	l := leases{open: map[uint64]*pb.Lease{}, changed: map[uint64]struct{}{}}
-	for _, lease := range OpenLeases(rows) {
+	open := OpenLeases(rows)
+	l := leases{open: map[uint64]*pb.Lease{}, changed: map[uint64]struct{}{}, totals: totalsOf(open)}
+	for _, lease := range open {
 		l.open[lease.Id] = lease
 	}
 	return l
@@ -63,23 +64,36 @@ func (l leases) renew(lease *pb.Lease, nowMs uint64) {
 	lease.Renewals++
 	l.open[lease.Id] = lease
 	l.changed[lease.Id] = struct{}{}
+	l.update(lease.Id, lease)
 }
 
 func (l leases) end(id uint64) {
 	delete(l.open, id)
 	l.changed[id] = struct{}{}
+	l.update(id, nil)
 }
 
-// dueMs returns a logged time before which no lease falls idle. It is asked after every batch, so it does not go through many.
-func (l leases) dueMs() uint64 {
-	if len(l.open) > fewLeases {
-		return 0
+// dueMs returns a logged time before which no lease falls idle.
+func (l leases) dueMs() uint64 { return l.byDue.firstFrom(0) }
+
+// IdleLeases returns the endings of some leases that their holders have left, the longest left first. It reads no row of any other,
+// but for those that the log is at work on. Any goroutine may call it, at any time.
+func (m *Machine) IdleLeases(rows *tables.Reader, loggedMs uint64, most int) (endings []*pb.EndLease) {
+	var due []uint64
+	m.leases.mu.Lock()
+	for lease := range m.leases.byDue.all() {
+		if lease.value > loggedMs || len(due) == most+maxWorking+maxCommitting {
+			break
+		}
+		due = append(due, lease.id)
 	}
-	due := uint64(never)
-	for _, lease := range l.open {
-		due = min(due, later(lease.RenewedMs, lease.LifeMs))
+	m.leases.mu.Unlock()
+	for _, id := range due {
+		if lease := (&pb.Lease{}); len(endings) < most && rows.Get(numberKey(tableLeases, id), lease) && Idle(lease, loggedMs) && rows.Err() == nil {
+			endings = append(endings, &pb.EndLease{Lease: id, RenewalsSeen: &lease.Renewals})
+		}
 	}
-	return due
+	return endings
 }
 
 // tendLeases applies what rides with a command.
@@ -118,29 +132,21 @@ func (s step) reserve(r *pb.Reserve) *pb.Result {
 }
 
 // mayBegin checks that there is a place for a transaction, and that it is within its key's share.
-func (l leases) mayBegin(holder string, readOnly bool) error {
-	free := maxOpenLeases - leasesKept - len(l.open)
-	if free <= 0 || holder == "" && readOnly && len(l.open) >= maxHolds {
+func (t *totals) mayBegin(holder string, readOnly bool) error {
+	open := len(t.counted)
+	free := maxOpenLeases - leasesKept - open
+	if free <= 0 || holder == "" && readOnly && open >= maxHolds {
 		return errTooManyLeases()
 	}
-	// With so few, no key can have reached its share, and there is no need to count.
-	if holder == "" || len(l.open) < ownForEachFree*(maxHolds-len(l.open)) {
+	// With so few, no key can have reached its share.
+	if holder == "" || open < ownForEachFree*(maxHolds-open) {
 		return nil
 	}
-	own, holds := 0, 0
-	for _, lease := range l.open {
-		if lease.Transaction.GetHolder() == holder {
-			own++
-		}
-		if lease.Transaction.GetKind() == pb.Transaction_KIND_READ_ONLY {
-			holds++
-		}
-	}
 	if readOnly {
-		free = min(free, maxHolds-holds)
+		free = min(free, maxHolds-int(t.holds))
 	}
-	if own >= ownForEachFree*free {
-		return errs.New(errs.Overloaded, "the key has %d of the namespace's %d open transactions and leases, and may begin no more until some end", own, len(l.open))
+	if own := t.ofHolder(holder).transactions; int(own) >= ownForEachFree*free {
+		return errs.New(errs.Overloaded, "the key has %d of the namespace's %d open transactions and leases, and may begin no more until some end", own, open)
 	}
 	return nil
 }

@@ -218,6 +218,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 		s.payDebt(s.budget().used() - started)
 	}
 	s.saveBlocks()
+	s.countOpen()
 	s.outcomes.save(batch, index)
 	if result.Outcome != nil {
 		result.Outcome.LoggedMs = s.header.LoggedMs
@@ -334,12 +335,7 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 		} else if seal.GetTurn() != nil {
 			s.fence(seal.Turn) // In case it is refused.
 		}
-		transactions := 0
-		for _, lease := range s.leases.open {
-			if t := lease.Transaction; t != nil && t.Kind != pb.Transaction_KIND_READ_ONLY && t.Upload == nil {
-				transactions++
-			}
-		}
+		transactions := s.leases.writers
 		if s.header.Snapshots > 0 || transactions > 0 {
 			return failed(errs.New(errs.Conflict, "the namespace still has snapshots (%d) or branches and open transactions (%d); remove or abort them first",
 				s.header.Snapshots, transactions))

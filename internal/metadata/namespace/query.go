@@ -293,20 +293,15 @@ func (q query) find(find *pb.Find) (found []bool, err error) {
 }
 
 func (q query) describe() *varvepb.Namespace {
-	h, leases := q.header, OpenLeases(q.rows)
-	description := &varvepb.Namespace{
+	h, open := q.header, q.header.Open
+	if open == nil {
+		open = totalsOf(OpenLeases(q.rows)).counts()
+	}
+	return &varvepb.Namespace{
 		Head: h.Head, Oldest: h.Oldest, Settings: h.Settings, LoggedMs: q.loggedMs, Files: h.Files, Bytes: h.Bytes,
 		HistoricalBytes: h.HistoricalBytes, StoredBytes: h.StoredBytes, ReclaimableBytes: h.PackBytes - h.StoredBytes, RawBytes: h.RawBytes,
-		Snapshots: h.Snapshots, StagedBytes: sumStaging(slices.Values(leases), false).bytes,
+		Snapshots: h.Snapshots, StagedBytes: open.StagedBytes, Transactions: open.Transactions, Branches: open.Branches,
 	}
-	for _, lease := range leases {
-		if t := lease.Transaction; t.GetBranch() {
-			description.Branches++
-		} else if t != nil && t.Upload == nil {
-			description.Transactions++
-		}
-	}
-	return description
 }
 
 func (q query) transactions(branches bool) (list []*varvepb.Transaction) {

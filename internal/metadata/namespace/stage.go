@@ -269,6 +269,7 @@ func (s step) hold(lease *pb.Lease, commit *pb.Commit) {
 	for _, pack := range commit.Packs {
 		if !lease.Transaction.Branch {
 			lease.BudgetBytes += uint64(pack.Size)
+			s.leases.update(lease.Id, s.leases.open[lease.Id])
 		}
 		for _, b := range pack.Blocks {
 			if key := numberTextKey(tableHolds, lease.Id, b.Sha256); len(commit.Changes) == 0 && !marked(s.rows, key) {

@@ -1,9 +1,6 @@
 package namespace
 
 import (
-	"iter"
-	"maps"
-
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -35,46 +32,8 @@ type staging struct {
 	bytes, transactionBytes uint64
 	// sharedBytes are the part that gateways' shared leases hold, most of it as spare.
 	sharedBytes uint64
-	// unused is what transactions have reserved, and neither written nor begun to upload.
-	unused map[uint64]uint64
 	// youngest is the last to begin of the transactions that have written bytes, and youngestHolder of those that have written or reserved any.
 	youngest, youngestHolder uint64
-}
-
-func sumStaging(open iter.Seq[*pb.Lease], upkeep bool) staging {
-	s := staging{unused: map[uint64]uint64{}}
-	var uploads []*pb.Lease
-	for lease := range open {
-		if lease.Upkeep != upkeep {
-			continue
-		}
-		staged := stagedBytes(lease)
-		s.bytes += staged
-		switch t := lease.Transaction; {
-		case lease.ForTransaction != 0:
-			uploads = append(uploads, lease)
-		case t != nil:
-			s.transactionBytes += max(staged, t.ReservedBytes)
-			if t.ReservedBytes > staged {
-				s.unused[lease.Id] = t.ReservedBytes - staged
-			}
-			if max(staged, t.ReservedBytes) > 0 {
-				s.youngestHolder = max(s.youngestHolder, lease.Id)
-			}
-			if staged > 0 {
-				s.youngest = max(s.youngest, lease.Id)
-			}
-		case !lease.Own:
-			s.sharedBytes += staged
-		}
-	}
-	for _, upload := range uploads {
-		s.unused[upload.ForTransaction] = less(s.unused[upload.ForTransaction], stagedBytes(upload))
-	}
-	for _, bytes := range s.unused {
-		s.bytes += bytes
-	}
-	return s
 }
 
 // less is a - b, or 0.
@@ -83,7 +42,7 @@ func less(a, b uint64) uint64 { return a - min(a, b) }
 // grant returns the lease's new budget, and how much of the cap that leaves free. Upkeep's leases are counted apart,
 // since a transaction may hold the cap for hours, and itself be waiting for a repair.
 func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint64, err error) {
-	whole, now := s.header.Settings.GetMaxStagedBytes(), sumStaging(maps.Values(s.leases.open), lease.Upkeep)
+	whole, now := s.header.Settings.GetMaxStagedBytes(), s.leases.staging(lease.Upkeep)
 	limit, extra := whole, less(r.GetNeedBytes(), lease.BudgetBytes)
 	switch {
 	case lease.Upkeep:
@@ -100,7 +59,7 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	if crowded {
 		room = less(limit, now.bytes-min(now.sharedBytes, halfKept(whole)))
 	}
-	extra = less(extra, now.unused[lease.ForTransaction])
+	extra = less(extra, s.leases.counted[lease.ForTransaction].unused)
 	// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
 	again := extra
 	if t := s.leases.open[lease.ForTransaction]; t != nil {
@@ -140,7 +99,7 @@ func (s step) getsLittleSpare(lease *pb.Lease) bool {
 
 // spareIsWanted reports whether they still would.
 func (s step) spareIsWanted(lease *pb.Lease) bool {
-	return s.getsLittleSpare(lease) && sumStaging(maps.Values(s.leases.open), false).sharedBytes > halfKept(s.header.Settings.GetMaxStagedBytes())
+	return s.getsLittleSpare(lease) && s.leases.staging(false).sharedBytes > halfKept(s.header.Settings.GetMaxStagedBytes())
 }
 
 // outgrown reports whether an upload that has begun would not fit even if it were alone with the shared leases, which its own tries

@@ -1,8 +1,6 @@
 package namespace
 
 import (
-	"cmp"
-
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -28,7 +26,7 @@ func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) erro
 	}
 	whole := s.header.Settings.GetMaxStagedBytes()
 	limit := whole - whole/KeptShare
-	all, inTransactions, youngest := s.holdings(now, lease)
+	all, inTransactions, youngest := s.leases.holdings(lease)
 	switch {
 	case !all.outgrows(extra, less(limit, now.bytes), whole):
 		return nil
@@ -45,26 +43,12 @@ func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) erro
 
 // holdings sums up what the key of a lease holds, and what of that only the end of a transaction will free.
 // It also reports whether the lease is for the youngest of the key's transactions that have written bytes.
-func (s step) holdings(now staging, asking *pb.Lease) (all, inTransactions holding, youngest bool) {
-	var last uint64
-	jobOf := func(l *pb.Lease) uint64 { return cmp.Or(l.ForTransaction, l.Id) }
-	for _, lease := range s.leases.open {
-		t := lease.Transaction
-		if cmp.Or(t.GetHolder(), lease.Holder) != asking.Holder {
-			continue
-		}
-		bytes, other := stagedBytes(lease)+now.unused[lease.Id], uint64(0)
-		// A spill may be this very upload's. If it is not, its own upload has a lease too, or it is being committed.
-		if jobOf(lease) != jobOf(asking) && t.GetKind() != pb.Transaction_KIND_SPILL {
-			other = bytes
-		}
-		all = holding{all.bytes + bytes, all.otherJobsBytes + other}
-		if t != nil {
-			inTransactions = holding{inTransactions.bytes + max(stagedBytes(lease), t.ReservedBytes), inTransactions.otherJobsBytes + other}
-			if stagedBytes(lease) > 0 {
-				last = max(last, lease.Id)
-			}
-		}
+func (t *totals) holdings(asking *pb.Lease) (all, inTransactions holding, youngest bool) {
+	h, job := t.ofHolder(asking.Holder), jobOf(asking)
+	all = holding{h.bytes, h.jobBytes - h.byJob[job]}
+	inTransactions = holding{h.transactionBytes, h.transactionJobBytes}
+	if own := t.counted[job]; own.lease.GetTransaction() != nil && holderOf(own.lease) == asking.Holder {
+		inTransactions.otherJobsBytes -= own.jobBytes()
 	}
-	return all, inTransactions, last != 0 && last == asking.ForTransaction
+	return all, inTransactions, asking.ForTransaction != 0 && asking.ForTransaction == h.written.last()
 }

@@ -1,0 +1,192 @@
+package namespace
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// totals are all that an entry or a leader needs to know of the open leases as a whole. They are kept up as each lease changes, so
+// nobody has to go through those. They follow from the rows alone, and are made anew at a start.
+type totals struct {
+	// mu is held to change them, and by any goroutine but the applier's to read them.
+	mu      sync.Mutex
+	counted map[uint64]counted
+	// byDue has the leases in the order in which they fall idle.
+	byDue ordered
+	// Writers are the transactions that are neither holds nor multipart uploads, with the branches.
+	holds, writers, branches uint64
+	jobs, upkeep             staging
+	// uploading is what uploads have staged for each transaction. It may outlast that.
+	uploading map[uint64]uint64
+	// These have the transactions that have written bytes, and those that have written or reserved any.
+	written, writtenOrReserved ordered
+	byHolder                   map[string]*holderTotals
+}
+
+// counted is what can change of a lease, as the totals have it.
+type counted struct {
+	lease *pb.Lease
+	dueMs uint64
+	// unused is what a transaction has reserved, and neither written nor begun to upload.
+	staged, unused uint64
+}
+
+// holderTotals sum up the leases of one access key.
+type holderTotals struct {
+	leases, transactions uint64
+	// bytes are staged or reserved, and transactionBytes are the part of them that only the end of a transaction will free.
+	bytes, transactionBytes uint64
+	// jobBytes, and their part in transactions, leave out the spills. byJob splits them up.
+	jobBytes, transactionJobBytes uint64
+	byJob                         map[uint64]uint64
+	written                       ordered
+}
+
+func totalsOf(open []*pb.Lease) *totals {
+	t := &totals{counted: map[uint64]counted{}, uploading: map[uint64]uint64{}, byHolder: map[string]*holderTotals{}}
+	for _, lease := range open {
+		t.recount(lease.Id, lease)
+	}
+	return t
+}
+
+func holderOf(lease *pb.Lease) string { return cmp.Or(lease.Transaction.GetHolder(), lease.Holder) }
+
+func jobOf(lease *pb.Lease) uint64 { return cmp.Or(lease.ForTransaction, lease.Id) }
+
+// update follows a change to a lease, which is nil if it has ended.
+func (t *totals) update(id uint64, lease *pb.Lease) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.recount(id, lease)
+}
+
+func (t *totals) recount(id uint64, lease *pb.Lease) {
+	was, now := t.counted[id], counted{}
+	if lease == nil {
+		delete(t.counted, id)
+	} else {
+		now = counted{lease: lease, dueMs: later(lease.RenewedMs, lease.LifeMs), staged: stagedBytes(lease)}
+		now.unused = less(lease.Transaction.GetReservedBytes(), now.staged+t.uploading[id])
+		t.counted[id] = now
+	}
+	if was.lease != now.lease || was.dueMs != now.dueMs {
+		t.byDue.set(rank{was.dueMs, id}, false)
+		t.byDue.set(rank{now.dueMs, id}, now.lease != nil)
+	}
+	if was.lease == now.lease && was.staged == now.staged && was.unused == now.unused {
+		return
+	}
+	t.add(was, false)
+	t.add(now, true)
+	if into := cmp.Or(now.lease, was.lease).ForTransaction; into != 0 {
+		addTo(t.uploading, into, now.staged-was.staged)
+		t.recount(into, t.counted[into].lease)
+	}
+}
+
+// add counts a lease in, or out again. Sums wrap round, so to add a negative is to subtract.
+func (t *totals) add(c counted, in bool) {
+	if c.lease == nil {
+		return
+	}
+	one, lease, txn := signOf(in), c.lease, c.lease.Transaction
+	room := &t.jobs
+	if lease.Upkeep {
+		room = &t.upkeep
+	}
+	room.bytes += one * (c.staged + c.unused)
+	if txn == nil && lease.ForTransaction == 0 && !lease.Own {
+		room.sharedBytes += one * c.staged
+	}
+	if txn != nil {
+		room.transactionBytes += one * max(c.staged, txn.ReservedBytes)
+		t.written.set(rank{value: lease.Id}, in && c.staged > 0)
+		t.writtenOrReserved.set(rank{value: lease.Id}, in && max(c.staged, txn.ReservedBytes) > 0)
+		if txn.Kind == pb.Transaction_KIND_READ_ONLY {
+			t.holds += one
+		} else if txn.Upload == nil {
+			t.writers += one
+		}
+		if txn.Branch {
+			t.branches += one
+		}
+	}
+	if name := holderOf(lease); name != "" {
+		holder := t.byHolder[name]
+		if holder == nil {
+			holder = &holderTotals{byJob: map[uint64]uint64{}}
+			t.byHolder[name] = holder
+		}
+		if holder.add(c, in); holder.leases == 0 {
+			delete(t.byHolder, name)
+		}
+	}
+}
+
+func (h *holderTotals) add(c counted, in bool) {
+	one, txn := signOf(in), c.lease.Transaction
+	h.leases += one
+	h.bytes += one * (c.staged + c.unused)
+	h.jobBytes += one * c.jobBytes()
+	addTo(h.byJob, jobOf(c.lease), one*c.jobBytes())
+	if txn != nil {
+		h.transactions += one
+		h.transactionBytes += one * max(c.staged, txn.ReservedBytes)
+		h.transactionJobBytes += one * c.jobBytes()
+		h.written.set(rank{value: c.lease.Id}, in && c.staged > 0)
+	}
+}
+
+// jobBytes is 0 for a spill, which may be the very upload's that asks. If it is not, its own upload has a lease too, or it is being committed.
+func (c counted) jobBytes() uint64 {
+	if c.lease.GetTransaction().GetKind() == pb.Transaction_KIND_SPILL {
+		return 0
+	}
+	return c.staged + c.unused
+}
+
+func signOf(in bool) uint64 {
+	if in {
+		return 1
+	}
+	return ^uint64(0)
+}
+
+// addTo keeps no zeros.
+func addTo(sums map[uint64]uint64, key, by uint64) {
+	if sums[key] += by; sums[key] == 0 {
+		delete(sums, key)
+	}
+}
+
+// staging sums up the leases of jobs, or those of upkeep.
+func (t *totals) staging(upkeep bool) staging {
+	if upkeep {
+		return t.upkeep
+	}
+	s := t.jobs
+	s.youngest, s.youngestHolder = t.written.last(), t.writtenOrReserved.last()
+	return s
+}
+
+func (t *totals) ofHolder(name string) holderTotals {
+	if holder := t.byHolder[name]; holder != nil {
+		return *holder
+	}
+	return holderTotals{}
+}
+
+func (t *totals) counts() *pb.OpenCounts {
+	return &pb.OpenCounts{Transactions: t.holds + t.writers - t.branches, Branches: t.branches, StagedBytes: t.jobs.bytes}
+}
+
+// countOpen ends every entry, so that the header does not depend on how entries are batched.
+func (s step) countOpen() {
+	if s.header.Level >= level.One {
+		s.header.Open = s.leases.counts()
+	}
+}
