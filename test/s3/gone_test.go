@@ -74,7 +74,9 @@ func oneNativeDeleteOrMoveWins(u user, c *harness.Cluster) {
 	for name, take := range map[string]func(version uint64) client.Change{
 		"a delete":           func(version uint64) client.Change { return client.Delete("d/lock").IfVersion(version) },
 		"a recursive delete": func(version uint64) client.Change { return client.Delete("d/").Recursive().IfVersion(version) },
-		"a move":             func(version uint64) client.Change { return client.Move("d/lock", fmt.Sprint("taken", version)).IfVersion(0) },
+		"a move": func(version uint64) client.Change {
+			return client.Move("d/lock", fmt.Sprint("taken", version)).IfVersion(0)
+		},
 	} {
 		u.ok("PUT /native/d/lock", nil)
 		changes := []client.Change{take(head(u.t, c, "native"))}

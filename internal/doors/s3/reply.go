@@ -33,7 +33,9 @@ func invalidArgument(format string, args ...any) error {
 func (l location) errNoBucket() error { return s3err.GetBucketErr(s3err.ErrNoSuchBucket, l.bucket) }
 
 // errGone is no 404, which tools take for an absent key: Zarr would read zeros, and a listing would be empty.
-func errGone(format string, args ...any) error { return refusal(http.StatusGone, "Gone", format, args...) }
+func errGone(format string, args ...any) error {
+	return refusal(http.StatusGone, "Gone", format, args...)
+}
 
 // explainAbsence names the failure to find a bucket. One with a ref is taken to have gone, since what has ended is in time forgotten.
 func (l location) explainAbsence(err error) error {
