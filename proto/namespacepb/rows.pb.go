@@ -78,9 +78,11 @@ func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
 
 type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set by the seal: the latest calls that were retried here, whose earlier attempts a successor must refuse.
-	Retried  []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
-	Head     uint64 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	// Set by a seal of level 0, and no longer read.
+	Retried []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
+	Head    uint64 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	// The empty version that it began with, which no commit made and which has no row. It is 0 unless the name had versions before.
+	Origin   uint64 `protobuf:"varint,102,opt,name=origin,proto3" json:"origin,omitempty"`
 	LoggedMs uint64 `protobuf:"varint,2,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
 	// Outcomes of requests born before this have been dropped.
 	FloorMs  uint64            `protobuf:"varint,3,opt,name=floor_ms,json=floorMs,proto3" json:"floor_ms,omitempty"`
@@ -221,6 +223,13 @@ func (x *Header) GetRetried() []byte {
 func (x *Header) GetHead() uint64 {
 	if x != nil {
 		return x.Head
+	}
+	return 0
+}
+
+func (x *Header) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
 	}
 	return 0
 }
@@ -2839,7 +2848,9 @@ type Fate struct {
 	// Beside that, for an upload that has become an object.
 	Completed *Completion `protobuf:"bytes,110,opt,name=completed,proto3" json:"completed,omitempty"`
 	// The lease that a branch had, once it has ended. That is its ID.
-	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	BranchId uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// The logged time until which a later branch of its name is ended only by its ID.
+	RestsUntilMs  uint64 `protobuf:"varint,4,opt,name=rests_until_ms,json=restsUntilMs,proto3" json:"rests_until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2905,6 +2916,13 @@ func (x *Fate) GetCompleted() *Completion {
 func (x *Fate) GetBranchId() uint64 {
 	if x != nil {
 		return x.BranchId
+	}
+	return 0
+}
+
+func (x *Fate) GetRestsUntilMs() uint64 {
+	if x != nil {
+		return x.RestsUntilMs
 	}
 	return 0
 }
@@ -3357,10 +3375,11 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xe7\x10\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xff\x10\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
-	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1b\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
+	"\x06origin\x18f \x01(\x04R\x06origin\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x19\n" +
 	"\bfloor_ms\x18\x03 \x01(\x04R\afloorMs\x12.\n" +
 	"\bsettings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12%\n" +
@@ -3630,13 +3649,14 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	" \x01(\bR\aimplied\x12\x18\n" +
 	"\awritten\x18x \x01(\x04R\awritten\x12\x14\n" +
 	"\x05moved\x18y \x01(\bR\x05movedB\r\n" +
-	"\v_if_version\"\xb6\x01\n" +
+	"\v_if_version\"\xdc\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
 	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x129\n" +
 	"\tcompleted\x18n \x01(\v2\x1b.varve.namespace.CompletionR\tcompleted\x12\x1c\n" +
-	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\xad\x03\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\x12$\n" +
+	"\x0erests_until_ms\x18\x04 \x01(\x04R\frestsUntilMs\"\xad\x03\n" +
 	"\x05Store\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +

@@ -28,6 +28,7 @@ func (m *Header) CloneVT() *Header {
 	}
 	r := new(Header)
 	r.Head = m.Head
+	r.Origin = m.Origin
 	r.LoggedMs = m.LoggedMs
 	r.FloorMs = m.FloorMs
 	r.SettingsIndex = m.SettingsIndex
@@ -876,6 +877,7 @@ func (m *Fate) CloneVT() *Fate {
 	r.Version = m.Version
 	r.Completed = m.Completed.CloneVT()
 	r.BranchId = m.BranchId
+	r.RestsUntilMs = m.RestsUntilMs
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -1162,6 +1164,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0x88
+	}
+	if m.Origin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RaisedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaisedIndex))
@@ -3734,6 +3743,11 @@ func (m *Fate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.RestsUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestsUntilMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Error != nil {
 		if vtmsg, ok := interface{}(m.Error).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4340,6 +4354,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.RaisedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RaisedIndex))
+	}
+	if m.Origin != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
 	if m.Fallbacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fallbacks))
@@ -5256,6 +5273,9 @@ func (m *Fate) SizeVT() (n int) {
 			l = proto.Size(m.Error)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RestsUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestsUntilMs))
 	}
 	if m.Completed != nil {
 		l = m.Completed.SizeVT()
@@ -6609,6 +6629,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RaisedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Origin |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12180,6 +12219,25 @@ func (m *Fate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestsUntilMs", wireType)
+			}
+			m.RestsUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestsUntilMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Completed", wireType)
