@@ -6,10 +6,10 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
-	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // withWrongRowsAndTheirCopy has the file "ghost" on node 1 and on node 2, which took a snapshot of it. Node 3 has "real", and has crashed
@@ -18,7 +18,7 @@ func withWrongRowsAndTheirCopy(t *testing.T, test func(g *trio)) {
 	withPreparedTrio(t, func(g *trio) {
 		g.compareEvery, g.seed = 20*time.Second, func(node uint32, batch *tables.Batch) {
 			machine, err := namespace.Open(&batch.Reader)
-			entry := &pb.Entry{Format: namespace.EntryFormat, Command: encode(emptyFiles(0, "same", map[bool]string{true: "real", false: "ghost"}[node == 3]))}
+			entry := namespace.NewEntry(level.Newest, 0, encode(emptyFiles(0, "same", map[bool]string{true: "real", false: "ghost"}[node == 3])))
 			if err != nil || machine.Apply(batch, 1, encode(entry)).Error != nil {
 				g.t.Fatalf("the files were not made: %v", err)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/metapb"
@@ -27,7 +28,7 @@ func withRowsThatDiffer(t *testing.T, compareEvery time.Duration, test func(g *t
 	withPreparedTrio(t, func(g *trio) {
 		g.compareEvery, g.seed = compareEvery, func(node uint32, batch *tables.Batch) {
 			machine, err := namespace.Open(&batch.Reader)
-			entry := &pb.Entry{Format: namespace.EntryFormat, Command: encode(emptyFiles(0, "same", fmt.Sprint(node)))}
+			entry := namespace.NewEntry(level.Newest, 0, encode(emptyFiles(0, "same", fmt.Sprint(node))))
 			if err != nil || machine.Apply(batch, 1, encode(entry)).Error != nil {
 				g.t.Fatalf("the files were not made: %v", err)
 			}

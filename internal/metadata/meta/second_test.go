@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -21,7 +22,7 @@ func withAnOddReplica(t *testing.T, odd uint32, compareEvery time.Duration, test
 		g.compareEvery, g.seed = compareEvery, func(node uint32, batch *tables.Batch) {
 			path := map[bool]string{true: "ghost", false: "real"}[node == odd]
 			machine, err := namespace.Open(&batch.Reader)
-			entry := &pb.Entry{Format: namespace.EntryFormat, Command: encode(emptyFiles(0, "same", path))}
+			entry := namespace.NewEntry(level.Newest, 0, encode(emptyFiles(0, "same", path)))
 			if err != nil || machine.Apply(batch, 1, encode(entry)).Error != nil {
 				g.t.Fatalf("the files were not made: %v", err)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -23,7 +24,7 @@ func withSeals(t *testing.T, sealed uint32, test func(g *trio)) {
 				return
 			}
 			machine, err := namespace.Open(&batch.Reader)
-			if err != nil || machine.Apply(batch, 1, encode(&pb.Entry{Format: namespace.EntryFormat, Command: encode(sealing)})).Error != nil {
+			if err != nil || machine.Apply(batch, 1, encode(namespace.NewEntry(level.Newest, 0, encode(sealing)))).Error != nil {
 				g.t.Fatalf("it was not sealed: %v", err)
 			}
 			machine.Finish(batch)

@@ -70,7 +70,7 @@ func (w *twins) reopen(i int) {
 
 func (w *twins) entry(command []byte) []byte {
 	w.maker.index++
-	return fuzztest.Encode(&pb.Entry{Format: EntryFormat, LoggedMs: w.maker.nowMs, Command: command})
+	return fuzztest.Encode(NewEntry(w.maker.level, w.maker.nowMs, command))
 }
 
 // apply fails the test for a batch that fails, as for a panic: either would stop every replica of the group, for good.

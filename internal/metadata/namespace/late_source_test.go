@@ -158,9 +158,7 @@ func TestANewLeaderAsksAboutAllOfALargeCopyAgain(t *testing.T) {
 	s.wantVersion(s.rig.commit(put("d/z", "later")), 2)
 	s.vouch(whole)
 	late := s.question(false)
-	vouch, _ := (&pb.Command{Op: &pb.Command_Vouch{Vouch: late}}).MarshalVT()
-	elected, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: s.nowMs, Clock: 7, Command: vouch}).MarshalVT()
-	s.applyEntry(elected)
+	s.applyElected(&pb.Command{Op: &pb.Command_Vouch{Vouch: late}})
 	if s.machine.header.Head != 2 {
 		t.Fatal("it was published on an answer that the last leader brought")
 	}

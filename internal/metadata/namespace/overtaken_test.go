@@ -36,9 +36,7 @@ func TestAnOvertakenRollbackAsksAgainAndHoldsUpOnlyItsFolder(t *testing.T) {
 
 func TestAnOvertakenRollbackHoldsUpNobodyWhileANewLeaderHasItReadAgain(t *testing.T) {
 	s, again := overtakenRollback(t)
-	advance, _ := (&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}).MarshalVT()
-	elected, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: s.nowMs, Clock: 7, Command: advance}).MarshalVT()
-	s.applyEntry(elected)
+	s.applyElected(advancing())
 	s.wantVersion(s.rig.commit(put("d/y", "later")), 4)
 	if s.vouch(again); s.machine.header.Head != 4 {
 		t.Fatal("the rollback has put back a file that the stores were not asked about")

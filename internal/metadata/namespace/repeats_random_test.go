@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -27,11 +28,9 @@ func (b *rig) sendRival(key, folder string) rivalAttempt {
 
 // applyHalved is apply by a leader that asks for smaller pieces.
 func (b *rig) applyHalved(command *pb.Command, halvings uint32) {
-	entry := &pb.Entry{}
-	b.must(entry.UnmarshalVT(b.stamp(command)))
+	entry := b.entry(command)
 	entry.Halvings = halvings
-	data, _ := entry.MarshalVT()
-	b.applyEntry(data)
+	b.applyEntry(fuzztest.Encode(entry))
 }
 
 func TestRepeatsApplyOnceAndAllGetAnswersWhateverBefallsThem(t *testing.T) {

@@ -88,10 +88,8 @@ func TestPiecesAreAsSmallAsTheirEntriesAsk(t *testing.T) {
 		b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
 		b.commit(thousandPuts("a/", "first")...)
 		s := b.spill(wholeFolder(cp("a/", "b/", false)))
-		advance, _ := advancing().MarshalVT()
-		entry, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Command: advance, Halvings: halvings}).MarshalVT()
 		for b.machine.Progress().Urgent {
-			b.applyEntry(entry)
+			b.applyHalved(advancing(), halvings)
 			work = max(work, b.work)
 		}
 		b.wantVersion(b.apply(s.commit), 2)

@@ -98,6 +98,13 @@ func (b *rig) stamp(command *pb.Command) []byte { return fuzztest.Encode(b.entry
 
 func (b *rig) apply(command *pb.Command) *pb.Result { return b.applyEntry(b.stamp(command)) }
 
+// applyElected is apply by another leader.
+func (b *rig) applyElected(command *pb.Command) *pb.Result {
+	entry := b.entry(command)
+	entry.Clock = 7
+	return b.applyEntry(fuzztest.Encode(entry))
+}
+
 func (b *rig) applyEntry(entry []byte) *pb.Result {
 	batch := b.db.Batch(b.group)
 	defer batch.Close()

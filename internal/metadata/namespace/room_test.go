@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -11,9 +12,9 @@ import (
 func advancing() *pb.Command { return &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}} }
 
 func (b *rig) applyShortOfRoom(command *pb.Command) *pb.Result {
-	data, _ := command.MarshalVT()
-	entry, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Command: data, ShortOfRoom: true}).MarshalVT()
-	return b.applyEntry(entry)
+	entry := b.entry(command)
+	entry.ShortOfRoom = true
+	return b.applyEntry(fuzztest.Encode(entry))
 }
 
 // outcomeAsRoomEnds admits a command, and does its work while room is short.

@@ -105,8 +105,11 @@ func (m *model) isSnapshotsName(name string) bool {
 }
 
 // noteBranch lets the machine have forgotten a file that came and went between the base and what was retained when the branch began.
-func (s *sim) noteBranch(t *modelTxn) {
-	t.branch, t.lifeMs = true, math.MaxUint64
+func (s *sim) noteBranch(t *modelTxn, begun *pb.Result) {
+	if begun.Outcome.GetBranchId() != t.lease {
+		breakf("got %v, want the branch ID %d", begun, t.lease)
+	}
+	t.branch, t.lifeMs, s.branches[t.lease] = true, math.MaxUint64, t
 	s.reachIf(s.lives[t.ref] != nil, "branch's name used again")
 	s.reachIf(t.base < s.oldest, "branch behind retention")
 	delete(s.ended, t.ref)
@@ -121,6 +124,9 @@ func (s *sim) noteBranch(t *modelTxn) {
 
 // branchSome draws from the names of snapshots.
 func (s *sim) branchSome() {
+	if s.oneIn(2) {
+		defer s.endBranchAgain()
+	}
 	name := fmt.Sprint("paper-", s.IntN(4))
 	if s.open[name] != nil && s.oneIn(2) {
 		remove := aborting(name)

@@ -437,7 +437,8 @@ func (s *sim) checkNothingRemains() {
 		if row.Read(fate); fate.Version == 0 && fate.Error == nil {
 			breakf("%s remains open", row.Key()[1:])
 		}
-		if t := s.lives[string(row.Key()[1:])]; t.endedMs-t.beganMs < dayMs && !t.branch {
+		ref, _, _ := strings.Cut(string(row.Key()[1:]), "#")
+		if t := s.lives[ref]; t.endedMs-t.beganMs < dayMs && !t.branch {
 			breakf("the fate of %s remains", t.ref)
 		}
 	})

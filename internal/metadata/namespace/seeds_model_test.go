@@ -26,6 +26,7 @@ type model struct {
 	open                        map[string]*modelTxn
 	ended                       map[string]ending
 	lives                       map[string]*modelTxn // open or ended
+	branches                    map[uint64]*modelTxn // likewise, by their IDs
 	configuredAt                uint64               // index of the entry
 	keys                        map[string]modelKey
 	outcomes                    map[string]*pb.Result // by nonce
@@ -80,6 +81,8 @@ func (f *plainFile) equals(g *plainFile) bool {
 type modelKey struct {
 	changes         string
 	version, usedMs uint64
+	// branches are the names under which a merge was answered with it.
+	branches []string
 }
 
 type modelTxn struct {
@@ -88,6 +91,7 @@ type modelTxn struct {
 	lease, base      uint64
 	lifeMs, usedMs   uint64
 	beganMs, endedMs uint64
+	end              ending
 	edits            edits
 	claims           []string // folders and paths
 	writes           []modelWrite
@@ -148,7 +152,7 @@ func newModel() *model {
 	return &model{
 		history: []modelVersion{{files: files{}}}, snapshots: map[string]uint64{}, removedSnapshots: map[string]uint64{},
 		open: map[string]*modelTxn{}, ended: map[string]ending{}, lives: map[string]*modelTxn{}, keys: map[string]modelKey{},
-		outcomes: map[string]*pb.Result{}, gatewayLeases: map[uint64]bool{},
+		outcomes: map[string]*pb.Result{}, gatewayLeases: map[uint64]bool{}, branches: map[uint64]*modelTxn{},
 	}
 }
 

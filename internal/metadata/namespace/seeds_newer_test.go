@@ -54,7 +54,6 @@ func TestSeededSpillsThatWatchTheirCopies(t *testing.T) {
 type newer struct {
 	// Each happens at one entry in so many, or with 0 never.
 	leaderChanges, roomEnds, halves int
-	recheckFrom                     uint64
 	// watches is for the fields of seeds_sources_test.go.
 	watches       bool
 	watchesCopies bool
@@ -86,7 +85,7 @@ type word struct {
 
 func drawNewer(s *sim) *newer {
 	return &newer{
-		leaderChanges: oneOf(s, 0, 20, 100), roomEnds: oneOf(s, 0, 0, 20, 60), halves: oneOf(s, 0, 1, 3), recheckFrom: s.Uint64N(200),
+		leaderChanges: oneOf(s, 0, 20, 100), roomEnds: oneOf(s, 0, 0, 20, 60), halves: oneOf(s, 0, 1, 3),
 		dressed: map[*pb.Command]bool{}, read: map[string]files{}, calls: map[string]modelCall{}, words: map[*pb.Command]*word{}, undo: map[*modelTxn]modelTxn{},
 	}
 }
@@ -111,8 +110,6 @@ func (s *sim) stampNewer(entry *pb.Entry) {
 		entry.Halvings = s.Uint32N(MaxHalvings + 2)
 	}
 	entry.Clock, entry.SeenIndex, entry.ShortOfRoom = n.clock, s.index(), n.short
-	entry.ShortSearches = s.index()%4 != 0
-	entry.RecheckRaises = s.index() >= n.recheckFrom && !s.machine.header.RaisesRechecked
 }
 
 // dress does what a gateway does to a command, once, and before any delay.

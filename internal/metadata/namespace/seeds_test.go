@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -32,6 +33,7 @@ import (
 //	seeds_batches_test.go  the same for the commits of a batch
 //	seeds_txn_test.go      the same for transactions
 //	seeds_branches_test.go the same for their conflicts, and for branches
+//	seeds_branch_names_test.go which branch a merge or a deletion means
 //	seeds_spills_test.go   that a spill is as one commit
 //	seeds_memory_test.go   what keys and fates remember
 //	seeds_reads_test.go    whether every query answers as the model does
@@ -69,6 +71,7 @@ func rarePaths() []string {
 		"replacement made", "replacement refused", "shard faulty", "re-coded", "disk wiped", "fallback ended", "fallback was repaired",
 		"resolved by ours", "resolved by theirs", "resolved by writing again", "resolved in pieces", "ours puts a file back", "condition outlasts ours",
 		"branch merged", "branch behind retention", "branch's name used again", "name refused to a branch", "name refused to a snapshot",
+		"former branch meant by its ID", "former branch meant by its key",
 	}
 }
 
@@ -277,12 +280,12 @@ func (s *sim) apply(command *pb.Command) *pb.Result {
 	}
 	before := s.machine.header.CloneVT()
 	s.unixMs = int64(s.Uint64()) >> s.IntN(64)
-	entry := &pb.Entry{Format: EntryFormat, Level: level.Newest, LoggedMs: s.nowMs, UnixMs: s.unixMs, NotesSetbacks: true, SharesStaging: true}
+	entry := NewEntry(level.Newest, s.nowMs, fuzztest.Encode(command))
+	entry.UnixMs = s.unixMs
 	if s.machine.header.LoggedMs == s.nowMs && s.oneIn(8) {
 		entry.LoggedMs = s.Uint64N(s.nowMs + 1)
 	}
 	s.stampNewer(entry)
-	entry.Command, _ = command.MarshalVT()
 	data, _ := entry.MarshalVT()
 	s.log = append(s.log, logged{entry: data, command: command})
 	result := s.machine.Apply(s.batch, s.index(), data).CloneVT()

@@ -34,7 +34,7 @@ func (s *sim) judgeBegin(command *pb.Command) *pb.Result {
 		since: map[string]uint64{}, conditional: map[string]bool{}, exact: begin.ExactConditions,
 	}
 	if begin.Branch != "" {
-		s.noteBranch(s.open[begin.Branch])
+		s.noteBranch(s.open[begin.Branch], result)
 	}
 	s.lives[ref] = s.open[ref]
 	return result
@@ -46,7 +46,7 @@ func (s *sim) finish(t *modelTxn, how ending) {
 		how = ending{code: errs.NotFound}
 	}
 	delete(s.open, t.ref)
-	s.ended[t.ref], t.endedMs = how, s.nowMs
+	s.ended[t.ref], t.end, t.endedMs = how, how, s.nowMs
 }
 
 func (s *sim) expireIfIdle(t *modelTxn) {
@@ -66,6 +66,9 @@ func (s *sim) use(ref string) *modelTxn {
 }
 
 func (s *sim) judgeAbort(command *pb.Command) *pb.Result {
+	if want, decided := s.decideDeletion(command.GetAbort()); decided {
+		return wantEnding(s.apply(command), want)
+	}
 	ref, result := command.GetAbort().Transaction, s.apply(command)
 	if s.open[ref] == nil && s.saysForgotten(ref, result, errs.NotFound) {
 		return result
@@ -171,6 +174,9 @@ func (s *sim) noteWrite(t *modelTxn, commit *pb.Commit, p planner) {
 
 func (s *sim) judgeCommitTransaction(command *pb.Command) *pb.Result {
 	commit := command.GetCommitTransaction()
+	if want, decided := s.decideMerge(commit); decided {
+		return s.wantDecidedEarly(s.apply(command), want)
+	}
 	t, folding := s.use(commit.Transaction), s.machine.header.StagedCommit.GetVersion() != 0
 	result := s.apply(command)
 	switch {
@@ -238,6 +244,7 @@ func (s *sim) judgeEnd(t *modelTxn, commit *pb.CommitTransaction, result *pb.Res
 		s.makeVersion(want.edits, options, t.spelled(), authorOf(t, options))
 		wantEnding(result, ending{version: s.newest()})
 	}
+	s.noteMerge(t, options.GetIdempotencyKey())
 	s.finish(t, got)
 }
 

@@ -80,9 +80,7 @@ func TestTheStoresLastWordLapsesWithTheLeaderThatBroughtIt(t *testing.T) {
 	// It has more to catch up with than the Vouch's own entry can do.
 	b.wantVersion(b.commit(thousandPuts("a/", "second")...), 2)
 	s.vouch(old)
-	advance, _ := (&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}).MarshalVT()
-	elected, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Clock: 7, Command: advance}).MarshalVT()
-	b.applyEntry(elected)
+	b.applyElected(advancing())
 	again := s.question(false)
 	if s.vouch(old); again.AskedIndex == old.AskedIndex || b.machine.header.Head != 2 {
 		t.Fatalf("the question is still that of entry %d, and the head is %d", again.AskedIndex, b.machine.header.Head)

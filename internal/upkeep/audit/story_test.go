@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -59,7 +60,7 @@ func newStory(t *testing.T) *story {
 func (s *story) apply(command *pb.Command) *pb.Result {
 	s.t.Helper()
 	data, _ := command.MarshalVT()
-	entry, _ := (&pb.Entry{Format: namespace.EntryFormat, Command: data}).MarshalVT()
+	entry, _ := namespace.NewEntry(level.Newest, 0, data).MarshalVT()
 	batch := s.db.Batch(storyGroup)
 	defer batch.Close()
 	s.index++

@@ -1,0 +1,90 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// branchMeant is the branch with that name and ID, or without an ID the last that had the name. It may have ended.
+func (m *model) branchMeant(name string, id uint64) *modelTxn {
+	if id == 0 {
+		return m.lives[name]
+	} else if t := m.branches[id]; t != nil && t.ref == name {
+		return t
+	}
+	return nil
+}
+
+// decideMerge returns the answer to a merge that must leave alone whatever branch is open under its name.
+func (s *sim) decideMerge(commit *pb.CommitTransaction) (want ending, decided bool) {
+	name, key := commit.Transaction, commit.Options.GetIdempotencyKey()
+	if !names.IsName(name) {
+		return ending{}, false
+	}
+	t := s.branchMeant(name, commit.BranchId)
+	if t == nil {
+		return ending{code: errs.NotFound}, true
+	}
+	open := s.open[name] == t
+	used, found := s.keys[key]
+	rerun := open && t.waiting == nil && !t.busy && used.changes == t.spelled()
+	s.reachIf(t != s.lives[name], "former branch meant by its ID")
+	switch {
+	case t.end.version != 0 && (!found || used.version == t.end.version):
+		if !found && key != "" {
+			s.keys[key] = modelKey{changes: "forgotten, and so like no others", version: t.end.version, usedMs: s.nowMs}
+		}
+		s.noteMerge(t, key)
+	case commit.BranchId == 0 && slices.Contains(used.branches, name) && !rerun:
+		s.reached["former branch meant by its key"] = true
+		if open {
+			return ending{code: errs.Invalid}, true
+		}
+		return ending{version: used.version}, true
+	case found && !open:
+		return ending{code: errs.Invalid}, true
+	}
+	return t.end, !open
+}
+
+// noteMerge follows a commit that was answered with a version.
+func (m *model) noteMerge(t *modelTxn, key string) {
+	if used, found := m.keys[key]; found && t.branch {
+		used.branches = append(used.branches, t.ref)
+		m.keys[key] = used
+	}
+}
+
+// decideDeletion is decideMerge for an abort.
+func (s *sim) decideDeletion(abort *pb.Abort) (want ending, decided bool) {
+	switch t := s.branchMeant(abort.Transaction, abort.BranchId); {
+	case abort.BranchId == 0 || t != nil && t == s.lives[t.ref]:
+		return ending{}, false
+	case t == nil:
+		return ending{code: errs.NotFound}, true
+	case t.end.version != 0:
+		return ending{code: errs.Conflict}, true
+	}
+	return ending{}, true
+}
+
+// endBranchAgain merges or deletes a branch as a job that runs again would, when the name may have gone to another.
+func (s *sim) endBranchAgain() {
+	if len(s.branches) == 0 {
+		return
+	}
+	t := s.branches[oneOf(s, keysOf(s.branches)...)]
+	id := oneOf(s, 0, 0, t.lease, t.lease, t.lease+1)
+	if s.oneIn(4) {
+		s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_Abort{Abort: &pb.Abort{Transaction: t.ref, BranchId: id}}})
+		return
+	}
+	merge := &pb.CommitTransaction{Transaction: t.ref, BranchId: id, Options: s.drawOptions(t.changes)}
+	if s.oneIn(2) {
+		merge.Options.IdempotencyKey = "merge " + t.ref
+	}
+	s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: merge}})
+}
