@@ -52,7 +52,9 @@ And `fs.transaction` no longer commits the rest if it has refused a dropped file
 Whether `numpy.savetxt(fs.open(p, "w"), …)` is saved depends on when the collector last ran, since numpy leaves the file in a cycle. Of 360 runs that differ only in how many objects were made before, the same 10 saved it before the warnings and after them, and in binary mode 358.
 To save it always would publish every half that an exception leaves in a cycle, too.
 
-**What is left** (`fsspec-dropped-file`) is listed in `docs/limits.md`. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows nine halves and three lost files, as expected failures.
+**Closed since** by [journal 105](105-only-close-publishes.md).
+
+**What was left** (`fsspec-dropped-file`) is listed in `docs/limits.md`. `TestHalfAFileIsNotPublishedAfterAnExceptionThatTheLibraryCannotHear` shows nine halves and three lost files, as expected failures.
 
 **Tests.** `python/tests/test_unclosed.py`, `test_dropped.py`, `test_warnings.py` and `test_unwinding.py`; `test_mishaps.py`, from `test_half_a_file_is_not_published_behind_a_wrapper` on. They run on Python 3.11.
 

@@ -1,7 +1,9 @@
 """These tests need a running cluster and its admin key, which they find as any client does. `make test` starts one."""
 
+import gc
 import os
 import time
+import warnings
 from dataclasses import replace
 
 import pytest
@@ -25,6 +27,16 @@ def eventually(condition):
 def client():
     with varve.Client() as client:
         yield client
+
+
+@pytest.fixture
+def dropping():
+    """For a test that drops files. They would fail the next test's first call, and then the whole run."""
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", ".*was not published")
+        yield
+        gc.collect()
+    varve._writers._forget()
 
 
 @pytest.fixture

@@ -138,11 +138,11 @@ def test_a_pipe_that_is_to_create_overwrites_nothing(client, ns, cache, monkeypa
     assert client.read(f"{ns}/a") == b"first"
 
 
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("older", ["file", "writer"])
-def test_a_file_that_a_collected_writer_closes_is_published(client, ns, cache, older, tmp_path):
+def test_a_file_that_a_collected_writer_closes_is_dropped_and_leaves_nothing(client, ns, cache, older, tmp_path, dropping):
     class Writer:
         def __del__(self):
-            self.file.write(b", end")
             self.file.close()
 
     file = cache.open(f"{ns}/a", "wb") if older == "file" else None
@@ -151,5 +151,6 @@ def test_a_file_that_a_collected_writer_closes_is_published(client, ns, cache, o
     writer.file.write(b"start")
     del writer, file
     gc.collect()
-    assert client.read(f"{ns}/a") == b"start, end"
-    assert len([name for name in os.listdir(tmp_path) if not name.startswith("varve-writes-")]) == 1
+    with pytest.raises(varve.Invalid, match="never closed"):
+        cache.exists(f"{ns}/a")
+    assert (client.namespace(ns).head, os.listdir(tmp_path)) == (0, [])

@@ -68,11 +68,13 @@ def test_every_append_of_several_threads_is_applied_once(client, ns, simple):
     assert sorted(client.read(f"{ns}/log")) == list(range(24))
 
 
-def test_a_refused_file_is_not_served_and_no_writer_s_file_stays(client, ns, simple, tmp_path):
+def test_a_refused_file_is_not_served_and_no_writer_s_file_stays(client, ns, simple, tmp_path, dropping):
     client.put(f"{ns}/a", b"first")
     with suppress(FileExistsError):
         write(simple, f"{ns}/a", "xb", b"second")
     simple.open(f"{ns}/a", "wb").write(b"dropped")
+    with pytest.raises(varve.Invalid, match="never closed"):
+        simple.cat(f"{ns}/a")
     assert (simple.cat(f"{ns}/a"), len(os.listdir(tmp_path))) == (b"first", 1)
 
 

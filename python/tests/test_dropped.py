@@ -1,20 +1,34 @@
-"""A file that is dropped may be a half. It is not published if it goes with an exception. See also unheard_exceptions.py."""
+"""Only its writer's close publishes a file. One that is dropped is named, fails the next call, and fails the job."""
 
 import gc
+import gzip
 import io
 import json
+import pickle
 import subprocess
 import sys
+import weakref
 import zipfile
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from operator import methodcaller
 
 import fsspec
+import numpy
 import pyarrow.parquet
 import pytest
+from pyarrow.fs import FSSpecHandler, PyFileSystem
 
 import varve
 
-pytestmark = pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+pytestmark = [pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning"), pytest.mark.usefixtures("dropping")]
+
+THROUGH = pytest.mark.parametrize("through", ["", "simplecache::", "filecache::"])
+
+
+@pytest.fixture
+def fs():
+    return fsspec.filesystem("varve")
 
 
 def half(file):
@@ -44,6 +58,31 @@ def opened(url, mode="wb", **options):
     return fsspec.open(url, mode, **options).open()
 
 
+def stream(fs, path, **options):
+    return PyFileSystem(FSSpecHandler(fs)).open_output_stream(path, **options)
+
+
+class Holder:
+    def __init__(self, file):
+        self.file = file
+
+    def __del__(self):
+        self.file.close()
+
+
+class HoldingFile(io.RawIOBase):
+    def __init__(self, file):
+        self.file = file
+
+    def close(self):
+        self.file.close()
+
+
+def in_steps(url):
+    with opened(url) as file:
+        yield file.write(b"half")
+
+
 UNCLOSED = {
     "bytes": lambda url: half(opened(url)),
     "text": lambda url: half(opened(url, "w")),
@@ -54,33 +93,110 @@ UNCLOSED = {
     "zip file system": zip_file_system,
     "parquet": lambda url: one_row_group(opened(url)),
     "cached text": lambda url: half(opened(f"simplecache::{url}", "w")),
+    "cached bytes": lambda url: half(opened(f"filecache::{url}")),
+    "cached and buffered": lambda url: half(io.BufferedWriter(opened(f"simplecache::{url}"))),
+    "cached and compressed": lambda url: half(opened(f"simplecache::{url}", compression="gzip")),
+    "only opened": opened,
+    "closed by a finalizer": lambda url: Holder(half(opened(url))),
+    "closed by a file's finalizer": lambda url: HoldingFile(half(opened(url))),
+    "arrow's stream": lambda url: half(stream(fsspec.filesystem("varve"), url)),
+    "pickle": lambda url: pickle.dump([1], opened(url)),
+    "json": lambda url: json.dump([1], opened(url, "w")),
+    "savetxt": lambda url: numpy.savetxt(opened(url, "w"), numpy.ones(3)),
+    "closed member": lambda url: half(gzip.GzipFile(fileobj=opened(url), mode="wb")).close(),
+    "generator": lambda url: next(in_steps(url)),
 }
 
 
+@pytest.mark.parametrize("end", ["return", "exception", "cycle"])
 @pytest.mark.parametrize("writer", UNCLOSED)
-def test_a_file_that_goes_with_the_exception_that_cut_it_short_is_not_published(client, ns, writer, recwarn):
+def test_a_dropped_file_is_not_published_and_fails_the_next_call(client, fs, ns, writer, end):
     def job():
-        _held = UNCLOSED[writer](f"varve://{ns}/a")
-        raise ZeroDivisionError
+        held = [UNCLOSED[writer](f"varve://{ns}/a")]
+        held.append(held if end == "cycle" else None)
+        if end == "exception":
+            raise ZeroDivisionError
 
-    with suppress(ZeroDivisionError):
-        job()
-    gc.collect()
+    client.put(f"{ns}/a", b"old")
+    with pytest.warns(RuntimeWarning, match=f"{ns}/a was not published"):
+        with suppress(ZeroDivisionError):
+            job()
+        gc.collect()
+    with pytest.raises(varve.Invalid, match=f"{ns}/a was not published"):
+        fs.cat([f"{ns}/a"], on_error="omit")
+    assert (fs.cat(f"{ns}/a"), client.namespace(ns).head) == (b"old", 1)
+
+
+def run(job, *flags):
+    return subprocess.run([sys.executable, *flags, "-c", "import fsspec, sys\n" + job], capture_output=True, text=True)
+
+
+ENDINGS = {
+    "open": "file = opened()",
+    "dropped": "opened()",
+    "caught": "opened()\ntry: fsspec.filesystem('varve').ls('')\nexcept ValueError: pass",
+    "exit": "file = opened(); sys.exit(0)",
+    "dying": "file = opened(); 1 / 0",
+    "never finalized": "import threading as t; t.Thread(target=lambda _: t.Event().wait(), args=[opened()], daemon=True).start()",
+    "worker": "import multiprocessing.context as m; (p := m.ForkProcess(None, opened)).start(); p.join(); exit(p.exitcode)",
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize(("through", "mode", "warnings"), [("", "w", "ignore"), ("simplecache::", "wb", "error")])
+def test_a_job_that_loses_a_file_names_it_and_fails(client, ns, through, mode, warnings, ending):
+    job = f"opened = lambda: fsspec.open('{through}varve://{ns}/a', '{mode}').open()\n{ENDINGS[ending]}"
+    done = run(job, "-W", f"{warnings}::RuntimeWarning")
+    assert f"varve: {ns}/a was not published" in done.stderr
+    assert (done.returncode, client.namespace(ns).head) == (1, 0)
+
+
+def test_a_job_that_fails_for_a_lost_file_still_does_all_else_that_python_does_at_its_exit(ns, tmp_path):
+    done = run(f"""
+import atexit
+atexit.register(print, "handler")
+local = open({str(tmp_path / "local")!r}, "w")
+local.write("buffered")
+fsspec.filesystem("varve").open("{ns}/a", "wb")""")
+    assert (done.returncode, done.stdout, (tmp_path / "local").read_text()) == (1, "handler\n", "buffered")
+
+
+def test_a_job_that_closes_or_discards_its_files_ends_well(client, ns):
+    done = run(f"""
+import atexit
+fs = fsspec.filesystem("varve")
+fs.open("{ns}/discarded", "wb").discard()
+atexit.register(fs.open("{ns}/late", "w").close)
+""")
+    assert (done.returncode, done.stderr, [file.path for file in client.ls(ns)]) == (0, "", ["late"])
+
+
+@THROUGH
+def test_a_dropped_wrapper_leaves_the_file_to_its_writer(client, ns, through):
+    file = opened(f"{through}varve://{ns}/a")
+    io.TextIOWrapper(file).write("text")
     assert client.namespace(ns).head == 0
-    assert any(f"{ns}/a was not published" in str(warning.message) for warning in recwarn)
+    file.close()
+    assert client.read(f"{ns}/a") == b"text"
 
 
-@pytest.mark.parametrize("mode", ["w", "wb"])
-def test_a_job_that_ends_without_closing_its_file_is_told_if_that_is_lost(client, ns, mode):
-    job = f"import fsspec; file = fsspec.filesystem('varve').open('{ns}/a', '{mode}')"
-    said = subprocess.run([sys.executable, "-c", job], capture_output=True).stderr
-    assert (f"RuntimeWarning: {ns}/a was".encode() in said) == (client.namespace(ns).head == 0)
+@pytest.mark.parametrize("held", [False, True])
+def test_a_transaction_does_not_commit_without_a_file_that_was_written_at_its_url(client, fs, ns, held):
+    with pytest.raises(varve.Invalid, match="was not closed"), client.transaction(ns) as txn:
+        txn.put("whole", b"")
+        files = [half(fs.open(txn.url("a"), "wb"))]
+        if not held:
+            files.clear()
+        with suppress(varve.Invalid):
+            fs.ls(ns)
+    assert (client.namespace(ns).head, client.namespace(ns).transactions) == (0, 0)
 
 
 @pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
 @pytest.mark.parametrize("mode", ["w", "wb"])
-def test_a_file_that_is_opened_by_hand_is_published_by_its_close(ns, mode, compression):
-    file = half(opened(f"varve://{ns}/a", mode, compression=compression))
+@pytest.mark.parametrize("through", ["", "simplecache::"])
+def test_a_file_that_is_opened_by_hand_is_published_by_its_close(ns, through, mode, compression):
+    file = half(opened(f"{through}varve://{ns}/a", mode, compression=compression))
     file.close()
     with fsspec.open(f"varve://{ns}/a", compression=compression) as published:
         assert published.read() == b"half"
@@ -88,9 +204,8 @@ def test_a_file_that_is_opened_by_hand_is_published_by_its_close(ns, mode, compr
 
 @pytest.mark.parametrize("through", ["", "simplecache::"])
 def test_a_zip_file_system_that_was_closed_is_published(client, ns, through):
-    zip_file_system(f"{through}varve://{ns}/a").close()
-    gc.collect()
-    assert zipfile.ZipFile(io.BytesIO(client.read(f"{ns}/a"))).namelist() == ["first"]
+    (archive := zip_file_system(f"{through}varve://{ns}/a")).close()
+    assert zipfile.ZipFile(io.BytesIO(client.read(f"{ns}/a"))).namelist() == archive.ls("", detail=False) == ["first"]
 
 
 @pytest.mark.parametrize("through", ["", "simplecache::"])
@@ -127,7 +242,6 @@ def test_a_cache_uploads_all_of_several_files(client, ns, mode):
     assert [client.read(f"{ns}@v1/{name}") for name in "ab"] == [b"whole", b"whole"]
 
 
-@pytest.mark.filterwarnings("ignore:.*was not published")
 def test_a_cache_s_transaction_with_a_file_that_was_not_closed_commits_nothing(client, ns):
     cache = fsspec.filesystem("simplecache", target_protocol="varve", skip_instance_cache=True)
     with cache.transaction:
@@ -142,7 +256,6 @@ def given_up(opener):
         json.dump(["half", object()], opener())
 
 
-@pytest.mark.filterwarnings("ignore:.*was not published")
 @pytest.mark.parametrize("leave", [lambda opener: half(opener()), given_up], ids=["open", "dropped"])
 @pytest.mark.parametrize("mode", ["w", "wb"])
 def test_a_transaction_with_a_file_that_was_not_closed_commits_nothing(client, ns, leave, mode):
@@ -151,3 +264,62 @@ def test_a_transaction_with_a_file_that_was_not_closed_commits_nothing(client, n
         fs.pipe(f"{ns}/whole", b"")
         held.append(leave(lambda: fs.open(f"{ns}/a", mode)))
     assert (client.namespace(ns).head, client.namespace(ns).transactions) == (0, 0)
+
+
+def by_a_stack(file):
+    with ExitStack() as stack:
+        stack.callback(file.close)
+
+
+CLOSERS = {
+    "partial": lambda file: partial(file.close)(),
+    "map": lambda file: list(map(methodcaller("close"), [file])),
+    "stack": by_a_stack,
+    "finalize": lambda file: weakref.finalize(file, file.close)(),
+}
+
+
+@pytest.mark.parametrize("closer", CLOSERS)
+def test_a_close_by_any_route_publishes_after_an_exception_that_was_handled(client, fs, ns, closer):
+    files = [fs.open(f"{ns}/a", "wb"), fs.open(f"{ns}/b", "w"), stream(fs, f"{ns}/c", buffer_size=99)]
+    with suppress(ZeroDivisionError):
+        raise ZeroDivisionError
+    for file in files:
+        CLOSERS[closer](file)
+    assert [file.path for file in client.ls(ns)] == list("abc")
+
+
+def test_an_exception_that_was_handled_does_not_keep_a_file_from_being_closed(client, fs, ns):
+    files = [stream(fs, f"{ns}/{name}", buffer_size=99) for name in "abc"] + [fs.open(f"{ns}/{name}", "w") for name in "de"]
+    with suppress(ZeroDivisionError):
+        raise ZeroDivisionError
+    files[0].close()
+    with files[1], closing(files[2]), files[3]:
+        pass
+    files[4].close()
+    assert [file.path for file in client.ls(ns)] == list("abcde")
+
+
+@THROUGH
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_file_that_is_closed_says_nothing(ns, through, mode, recwarn):
+    half(opened(f"{through}varve://{ns}/a", mode)).close()
+    with fsspec.open_files([f"{through}varve://{ns}/b"], "wb"):
+        pass
+    gc.collect()
+    assert not [warning for warning in recwarn if ns in str(warning.message)]
+
+
+def test_a_forked_child_leaves_a_cache_s_text_file_to_its_parent(client, ns, tmp_path):
+    job = f"""
+import fsspec, os
+file = fsspec.filesystem("simplecache", target_protocol="varve", cache_storage={str(tmp_path)!r}).open("{ns}/a", "w")
+print("half", file=file, flush=True)
+if not os.fork():
+    del file
+    os._exit(0)
+os.wait()
+print("rest", file=file)
+file.close()"""
+    subprocess.run([sys.executable, "-c", job], check=True)
+    assert (client.read(f"{ns}/a"), client.namespace(ns).head) == (b"half\nrest\n", 1)

@@ -238,3 +238,37 @@ def test_the_job_in_the_readme_can_be_run_again(ns):
         names = {"job_id": "job", "data": b"a", "dataset": xarray.Dataset({"heat": ("day", [1, 2, 3])})}
         exec(job, names)
         assert (names["txn"].version, names["txn"].replayed) == (1, replayed)
+
+
+WRITES = {
+    "pipe": lambda fs, at: fs.pipe(f"{at}/a", b"new"),
+    "open": lambda fs, at: fs.open(f"{at}/a", "w").close(),
+    "rm": lambda fs, at: fs.rm(f"{at}/a"),
+    "rm of a folder": lambda fs, at: fs.rm(at, recursive=True),
+    "cp": lambda fs, at: fs.cp(f"{at}/a", f"{at}/b"),
+    "mv": lambda fs, at: fs.mv(f"{at}/a", f"{at}/b"),
+}
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("kind", ["branch", "transaction"])
+def test_a_write_that_would_outlive_the_abort_of_a_transaction_is_refused(client, fs, ns, kind, write):
+    other = client.create_branch(ns, "work") if kind == "branch" else client.transaction(ns)
+    other.put("a", b"old")
+    with pytest.raises(varve.Invalid, match="outlive"), fs.transaction:
+        assert fs.cat(other.url("a")) == b"old"
+        WRITES[write](fs, f"{ns}@{other.ref}")
+    assert fs.cat(other.url("*")) == {f"{ns}@{other.ref}/a": b"old"}
+
+
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+@pytest.mark.parametrize("size", [0, 2, 9, 17 << 20])
+def test_a_file_can_be_truncated_and_read_back_as_a_local_one(fs, ns, tmp_path, mode, size):
+    def work(file):
+        with file:
+            file.write(b"12345")
+            said = [file.truncate(size), file.tell(), file.seek(1), file.read(2), file.readinto(bytearray(2)), file.seek(0, 2)]
+            return [*said, file.write(b"end"), file.seek(-1, 1), file.truncate()]
+
+    assert work(fs.open(f"{ns}/a", mode)) == work((tmp_path / "a").open("w+b"))
+    assert fs.cat(f"{ns}/a") == (tmp_path / "a").read_bytes()

@@ -25,7 +25,7 @@ def test_a_move_into_a_transaction_does_not_delete_what_that_may_never_publish(c
     client.put(f"{ns}/head", b"1")
     client.create_branch(ns, "work")
     client.put(f"{ns}@work/result", b"the only copy")
-    with pytest.raises(varve.Invalid, match="copy it"), fs.transaction:
+    with pytest.raises(varve.Invalid, match="outlive"), fs.transaction:
         fs.mv(f"{ns}@work/result", f"{ns}/result")
         raise varve.Invalid("a later step fails")
     for source in f"{ns}@work/result", f"{ns}/head":

@@ -83,7 +83,6 @@ def write(file, text):
     file.write(text if isinstance(file, io.TextIOBase) else text.encode())
 
 
-@pytest.mark.filterwarnings("ignore:.*was not published")
 @pytest.mark.parametrize("writer", WRITERS)
 def test_half_a_file_is_not_published_behind_a_wrapper(client, fs, ns, writer):
     with pytest.raises(ZeroDivisionError), WRITERS[writer](fs, f"{ns}/a") as file:
@@ -102,7 +101,6 @@ def test_half_a_file_is_not_published_behind_a_wrapper(client, fs, ns, writer):
     assert [file.path for file in client.ls(ns)] == ["report"]
 
 
-@pytest.mark.filterwarnings("ignore:.*was not published")
 def test_an_exception_publishes_none_of_several_files(client, ns):
     with pytest.raises(ZeroDivisionError), fsspec.open_files([f"varve://{ns}/a", f"varve://{ns}/b"], "w") as files:
         for file in files:
@@ -110,7 +108,7 @@ def test_an_exception_publishes_none_of_several_files(client, ns):
         raise ZeroDivisionError
     del files, file
     gc.collect()
-    assert client.namespace(ns).head == 0
+    assert fsspec.filesystem("varve").ls(ns) == []
 
 
 def test_a_file_is_not_dropped_in_silence_nor_for_an_exception_that_was_handled(fs, ns):
@@ -127,17 +125,6 @@ def test_a_file_is_not_dropped_in_silence_nor_for_an_exception_that_was_handled(
         except ZeroDivisionError:
             file.close()
     assert not fs.exists(f"{ns}/a")
-
-
-@pytest.mark.filterwarnings("ignore:.*was not published")
-def test_a_text_file_that_is_collected_with_its_wrapper_is_whole_or_absent(fs, ns):
-    cycle = [fs.open(f"{ns}/a", "w")]
-    cycle.append(cycle)
-    print("one", file=cycle[0], flush=True)
-    print("two", file=cycle[0])
-    del cycle
-    gc.collect()
-    assert not fs.exists(f"{ns}/a") or fs.cat(f"{ns}/a") == b"one\ntwo\n"
 
 
 def test_a_file_whose_last_bytes_found_no_room_is_not_published(fs, ns, monkeypatch):
@@ -237,7 +224,7 @@ def test_a_forked_child_s_write_to_a_transaction_is_committed_or_refused(fs, ns,
 
 @pytest.mark.filterwarnings("ignore:.*fork")
 def test_a_forked_child_neither_publishes_nor_spoils_its_parent_s_file(client, fs, ns, monkeypatch):
-    monkeypatch.setattr("varve._fsspec_parts.SPOOL_BYTES", 1)
+    monkeypatch.setattr("varve._file_to_write.SPOOL_BYTES", 1)
     files = [fs.open(f"{ns}/text", "w"), fs.open(f"{ns}/bytes", "wb")]
     for text in ("one ", "two "):
         for file in files:

@@ -1,8 +1,6 @@
 """Exceptions that cut a file short, and that nobody tells the library of."""
 
 import gc
-import gzip
-import json
 from contextlib import ExitStack, suppress
 
 import fsspec
@@ -11,49 +9,7 @@ import pytest
 
 import varve
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*was not published", "ignore::pytest.PytestUnraisableExceptionWarning")
-
-
-def leave_open(path, mode, **options):
-    file = fsspec.filesystem("varve").open(path, mode, **options)
-    file.write(b"half" if "b" in mode else "half")
-    raise ZeroDivisionError
-
-
-@pytest.mark.parametrize("compression", [None, "gzip"])
-@pytest.mark.parametrize("mode", ["w", "wb"])
-def test_a_file_that_goes_with_the_exception_of_its_writer_is_not_published(client, ns, mode, compression):
-    with suppress(ZeroDivisionError):
-        leave_open(f"{ns}/suppressed", mode, compression=compression)
-    try:
-        leave_open(f"{ns}/named", mode, compression=compression)
-    except ZeroDivisionError as error:
-        assert not error.args
-    try:  # noqa: SIM105
-        json.dump(["half", object()], fsspec.filesystem("varve").open(f"{ns}/unnamed", "w", compression=compression))
-    except TypeError:
-        pass
-    gc.collect()
-    assert [file.path for file in client.ls(ns)] == []
-
-
-def test_a_file_that_is_only_dropped_is_still_published(client, ns):
-    fs = fsspec.filesystem("varve")
-
-    def save():
-        file = fs.open(f"{ns}/returned", "wb")
-        file.write(b"1")
-
-    json.dump(1, fs.open(f"{ns}/argument", "w"))
-    try:
-        raise ZeroDivisionError
-    except ZeroDivisionError:
-        json.dump(1, fs.open(f"{ns}/handler", "w"))
-        save()
-    with gzip.open(fs.open(f"{ns}/wrapped", "wb"), "wb") as file:
-        file.write(b"1")
-    del file
-    assert [file.path for file in client.ls(ns)] == ["argument", "handler", "returned", "wrapped"]
+pytestmark = pytest.mark.usefixtures("dropping")
 
 
 CACHED = {
@@ -108,12 +64,11 @@ def test_a_cache_uploads_what_is_written_because_of_an_exception(client, ns):
 
 
 @pytest.mark.parametrize("ending", [GeneratorExit(), StopIteration(), SystemExit(0), SystemExit()], ids=repr)
-@pytest.mark.parametrize("through", ["", "simplecache::"])
+@pytest.mark.parametrize("through", ["", "simplecache::", None])
 @pytest.mark.parametrize("mode", ["w", "wb"])
 def test_a_file_is_not_discarded_in_silence_for_an_exception_that_passes_for_success(client, ns, mode, through, ending):
-    with pytest.raises(varve.Invalid, match="was not published"), fsspec.open(f"{through}varve://{ns}/a", mode):
-        raise ending
-    with pytest.raises(varve.Invalid, match="was not published"), fsspec.filesystem("varve").open(f"{ns}/b", mode):
+    opener = fsspec.filesystem("varve") if through is None else fsspec
+    with pytest.raises(varve.Invalid, match="may have cut it short"), opener.open(f"{through or ''}varve://{ns}/a", mode):
         raise ending
     assert client.namespace(ns).head == 0
 

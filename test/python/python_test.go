@@ -67,7 +67,10 @@ func TestTheLibraryAndTheExamples(t *testing.T) {
 		"format": {"-m", "ruff", "format", "--check", "--no-cache", ".", "../examples"},
 		"types":  {"-m", "mypy", "--cache-dir", t.TempDir()},
 	}
-	for _, file := range []string{"test_access.py", "test_answers.py", "test_client.py", "test_fsspec.py", "test_branches.py", "test_clusters.py", "test_transfers.py", "test_mishaps.py", "test_unwinding.py", "test_successors.py", "test_dropped.py", "test_unclosed.py", "test_races.py", "test_cached_writers.py", "test_cached_copies.py", "test_warnings.py", "test_second_tries.py", "test_overtaken_copies.py", "test_unfinished_copies.py", "test_partials.py", "test_halves.py", "test_markers.py"} {
+	files, err := filepath.Glob("../../python/tests/test_*.py")
+	must(t, err)
+	for _, path := range files {
+		file := filepath.Base(path)
 		runs[file] = []string{"-m", "pytest", "--quiet", "-p", "no:cacheprovider", filepath.Join("tests", file)}
 	}
 	for _, file := range []string{"checkpoint.py", "geotiff_window.py", "parquet_table.py", "zarr_from_four_processes.py"} {

@@ -4,21 +4,26 @@ They offer no hook. So their file is made to note how it was closed, which chang
 And it is given a name of its own, since all who use a path would share one. Only a whole file becomes the cache's copy.
 """
 
-import atexit
 import hashlib
 import os
 import shutil
-import sys
 import weakref
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
-from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem, WholeFileCacheFileSystem, WriteCachedTransaction
+from fsspec.implementations.cached import (
+    CachingFileSystem,
+    LocalTempFile,
+    SimpleCacheFileSystem,
+    WholeFileCacheFileSystem,
+    WriteCachedTransaction,
+)
 
 from ._copies import count_writes, install, name_beside, remove, repeating, source_of, varve_beneath, written_in_transaction
-from ._unwinding import check_noticeable, releases_exception, warn_if_unheard, warn_still_open, warn_unfinished
+from ._file_to_write import adapt_compressors
+from ._writers import Writer
 from .errors import Invalid
 
 
@@ -32,40 +37,21 @@ class _Notes:
     new: bool = False
     #: How many writes of the path the cache had seen when it was opened.
     writes: int = 0
-    #: What was being handled when it was opened. A handler may write a whole file of its own.
-    handled: BaseException | None = field(default_factory=lambda: sys.exc_info()[1])
     #: What has cut it short.
     exception: BaseException | None = None
-    dropped: bool = False
-    #: Whether a finalizer is closing it, so that nobody would hear of a failure.
-    unheard: bool = False
+    #: Whether it is never to be published.
+    refused: bool = False
     appended: bool = False
-    #: Whether it has been closed, discarded or refused, so that its writer knows what became of it.
-    ended: bool = False
-    #: Whether its own finalizer has run.
-    collected: bool = False
-    pid: int = field(default_factory=os.getpid)
-    #: Whether the local file was made for this object, and whether that has been pickled, so that another needs the file.
+    #: Whether the local file goes with this object: it was made for it, and has not been pickled.
     owned: bool = False
-    handed_on: bool = False
     #: The path's file in the cache's transaction, if that was closed before this one was opened.
     follows: Any = None
 
     def __reduce__(self) -> Any:
         return _Notes, (self.copy, self.base, self.new, self.writes)
 
-    def is_ours(self) -> bool:
-        """A forked child leaves it to its parent."""
-        return self.pid == os.getpid() and not self.handed_on
-
-    def note_end(self) -> None:
-        exception = sys.exc_info()[1]
-        self.exception = None if exception is self.handled else exception
-
 
 _files: "weakref.WeakValueDictionary[str, Any]" = weakref.WeakValueDictionary()
-#: The local files that are open. The collector would close them before a finalizer has written its last.
-_handles: dict[str, Any] = {}
 _open_plainly, _close_plainly, _commit_plainly = LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.commit
 _reduce_plainly, _complete_plainly = LocalTempFile.__reduce__, WriteCachedTransaction.complete
 _open_many_plainly, _commit_many_plainly = WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many
@@ -92,59 +78,50 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
         raise
     if "w" not in mode:
         notes.base, notes.new = _digest_local(local), "x" in mode
-    file._varve, _files[local], _handles[local] = notes, file, file.fh
+    _adopt(file, notes)
     if "r" in mode and not file.autocommit:  # fsspec takes the mode r+ for a reader's, and leaves it out of the transaction.
         fs.transaction.files.append(file)
 
 
-class _Sweeper:
-    """Removes a writer's file after the writer has gone.
-
-    It is made only by the file's finalizer. The collector then leaves it until it has run all the others, which may yet close
-    the file. A weak reference would be called before them.
-    """
-
-    def __init__(self, file: Any) -> None:
-        self._local, self._path, self._notes = file.fn, file.path, file._varve
-
-    def __del__(self) -> None:
-        _handles.pop(self._local, None)
-        if self._notes.owned and self._notes.is_ours():
-            remove(self._local)
-        if self._notes.is_ours() and not self._notes.ended:
-            warn_unfinished(self._path)
+def _adopt(file: Any, notes: _Notes) -> None:
+    file._varve, file._varve_writer, _files[file.fn] = notes, Writer(file.path), file
+    adapt_compressors()
 
 
 def _finalize(file: Any) -> None:
-    if (notes := vars(file).get("_varve")) and file.fn != notes.copy:
-        notes.collected, file._varve_sweeper = True, _Sweeper(file)
+    if notes := vars(file).get("_varve"):
+        if notes.owned and file.fn != notes.copy and file._varve_writer.pid == os.getpid():
+            remove(file.fn)
+        file._varve_writer.drop()
 
 
 def _reduce(file: Any) -> Any:
     if not (notes := vars(file).get("_varve")):
         return _reduce_plainly(file)
-    notes.handed_on = True
-    return *_reduce_plainly(file), {"_varve": notes}
+    notes.owned = False
+    file._varve_writer.end()  # Whoever unpickles it is its writer.
+    return *_reduce_plainly(file), notes, None, None, _adopt
 
 
 def _dealloc_warn(file: Any, wrapper: object) -> None:
-    """Python's own wrappers call this when they are dropped, before they close the file."""
-    if notes := vars(file).get("_varve"):
-        # The collector comes at any time, so there is no telling whether an exception has cut it short.
-        notes.dropped, notes.unheard = notes.collected or notes.pid != os.getpid() or releases_exception(), True
-    file.fh._dealloc_warn(wrapper)
+    if "_varve" in vars(file):
+        file._varve_writer.note_wrapper_dropped()
+    else:
+        file.fh._dealloc_warn(wrapper)
 
 
 def _close(file: Any) -> None:
     if not (notes := vars(file).get("_varve")) or file.closed:
         _close_plainly(file)
         return
-    notes.note_end()
-    notes.ended, _files[file.fn] = True, file
-    _handles.pop(file.fn, None)
-    with warn_if_unheard(file.path, notes.unheard and not notes.dropped):
+    if not file._varve_writer.is_closing():
+        return
+    notes.exception, _files[file.fn] = file._varve_writer.exception(), file
+    try:
         _close_plainly(file)
-    if not file.autocommit and notes.exception is None and not notes.dropped:
+    finally:
+        file._varve_writer.end()
+    if not file.autocommit and notes.exception is None and not notes.refused:
         _supersede(file)
 
 
@@ -152,7 +129,7 @@ def _supersede(file: Any) -> None:
     """A commit takes a path once. So a file that goes on from an earlier one, or replaces it, takes its place and condition."""
     notes, files = file._varve, file.fs.transaction.files
     earlier, notes.follows = notes.follows, None
-    if earlier is None or earlier not in files or notes.new or earlier._varve.exception is not None or earlier._varve.dropped:
+    if earlier is None or earlier not in files or notes.new or earlier._varve.exception is not None or earlier._varve.refused:
         return
     if notes.base in (None, _digest_local(earlier.fn)):
         notes.base, notes.new = earlier._varve.base, earlier._varve.new
@@ -160,8 +137,8 @@ def _supersede(file: Any) -> None:
 
 
 def _discard(file: Any) -> None:
-    if notes := vars(file).get("_varve"):
-        notes.ended = True
+    if "_varve" in vars(file):
+        file._varve_writer.end()
     _discard_plainly(file)
 
 
@@ -171,15 +148,15 @@ def _commit(file: Any) -> None:
         return
     if file.fn == notes.copy:
         return  # It has been published. The transaction of `filecache::` asks again.
+    notes.refused |= not file.closed
     _files[file.fn] = file
     try:
         _commit_plainly(file)
     except BaseException:
         remove(notes.copy)  # It may be old.
         raise
-    if file.closed:
-        install(file.fs, file.fn, notes.copy, notes.writes)
-        file.fn = notes.copy
+    install(file.fs, file.fn, notes.copy, notes.writes)
+    file.fn = notes.copy
 
 
 def _open_many(cache: Any, files: Any, **options: Any) -> Any:
@@ -228,7 +205,8 @@ def _complete(transaction: Any, commit: bool = True) -> None:
     finally:
         if ours and not committed:
             for file in ours:
-                file._varve.dropped = True
+                file._varve.refused = True
+                file._varve_writer.end()
                 remove(file._varve.copy)  # It may be old.
             if transaction.fs is not None:  # Or the cache would stay in it, and never upload what is written later.
                 _complete_plainly(transaction, False)
@@ -249,13 +227,19 @@ def _creating(pipe_file: Callable[..., Any]) -> Callable[..., Any]:
     return pipe_or_create
 
 
-@atexit.register
-def _warn_of_open_files() -> None:
-    for file in list(_files.values()):
-        if file._varve.is_ours() and not file._varve.ended:
-            warn_still_open(file.path)
+def _asking_beneath(name: str) -> Callable[..., bool]:
+    """fsspec's own `exists`, `isfile` and `isdir` take any failure for "no"."""
+    ask_plainly = getattr(CachingFileSystem, name)
+
+    def ask(cache: Any, path: str, **options: Any) -> bool:
+        if not varve_beneath(cache):
+            return bool(ask_plainly(cache, path, **options))
+        return bool(getattr(cache.fs, name)(cache._strip_protocol(path)) or cache._intrans and ask_plainly(cache, path))
+
+    return ask
 
 
+CachingFileSystem.exists, CachingFileSystem.isfile, CachingFileSystem.isdir = map(_asking_beneath, ("exists", "isfile", "isdir"))
 LocalTempFile.__init__, LocalTempFile.close, LocalTempFile._dealloc_warn = _open, _close, _dealloc_warn
 LocalTempFile.commit, LocalTempFile.__reduce__, WriteCachedTransaction.complete = _commit, _reduce, _complete
 WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many = repeating(_open_many), _commit_many
@@ -306,18 +290,16 @@ def check_whole(local: str, path: str) -> None:
     """Raises if a local file is one that a cache was writing, and that was cut short."""
     if (file := _files.get(local)) is None:
         return
-    notes = file._varve
+    notes, writer = file._varve, file._varve_writer
     if not file.closed:  # Those of `open_files` are uploaded first, without what they still buffer, and again when closed.
-        notes.note_end()
-        notes.dropped |= not file.autocommit  # It is the end of the cache's transaction.
+        notes.exception = writer.exception()
+        notes.refused |= not file.autocommit  # It is the end of the cache's transaction.
         file.fh.flush()
-    if notes.exception is None and not notes.dropped:
+    if notes.exception is None and not notes.refused:
         return
-    notes.ended = True
-    if notes.pid == os.getpid():
+    if writer.pid == os.getpid():
         remove(local)
-    if notes.dropped or notes.exception is None:
-        warn_unfinished(path)
+    writer.cut_short(notes.exception)
+    if notes.refused or notes.exception is None:
         raise Invalid(f"{path} was not published, since its writer did not close it")
-    check_noticeable(notes.exception, path)
     raise notes.exception

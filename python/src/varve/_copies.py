@@ -160,7 +160,7 @@ def written_in_transaction(cache: Any, path: str) -> Any:
     """The newest whole file that the cache's transaction has for a path. It is no copy yet, since others would read that."""
     for file in reversed(list(cache.transaction.files)) if cache._intrans else ():
         notes = vars(file).get("_varve")
-        if notes and file.path == path and file.closed and not file.autocommit and notes.exception is None and not notes.dropped:
+        if notes and file.path == path and file.closed and not file.autocommit and notes.exception is None and not notes.refused:
             return file
     return None
 

@@ -1,12 +1,7 @@
-"""The file system's open files and its transaction."""
+"""The file system's entries, its files for reading, and its transaction."""
 
-import atexit
-import io
 import os
-import sys
-import tempfile
 import threading
-import weakref
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -14,11 +9,8 @@ from typing import Any
 
 import fsspec.spec
 import fsspec.transaction
-from fsspec.compression import compr
 
 from ._publish import commit_options
-from ._sources import SPOOL_BYTES
-from ._unwinding import check_noticeable, ends_compressor, releases_exception, warn_if_unheard, warn_still_open, warn_unfinished
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
@@ -66,190 +58,6 @@ def _reopen(fs: Any, path: str, etag: str, size: int, block_size: int, position:
     return file
 
 
-class FileToWrite(io.BufferedIOBase):
-    """It gathers its bytes locally, so a writer may seek and an upload can be repeated, and publishes them when it is closed.
-
-    A wrapper closes it in the same way after an exception as without one. So it looks for itself whether one is being
-    handled that was not when it was opened, and then publishes nothing.
-    """
-
-    def __init__(self, path: str, mode: str, publish: Callable[[Any], None], deferred: bool) -> None:
-        self.path, self.mode, self._deferred, self._pid = path, mode, deferred, os.getpid()
-        self._publish: Callable[[Any], None] | None = publish
-        self._spool = tempfile.SpooledTemporaryFile(SPOOL_BYTES)  # noqa: SIM115
-        self._handled, self._fatal = sys.exc_info()[1], getattr(sys, "last_value", None)
-        #: Whether it is worth publishing if it is only dropped: it was last used while all was well.
-        self._sound = False
-        #: Whether a compressor has written its end, so that a later exception has not cut it short.
-        self._ended = False
-        #: Whether it was discarded for want of a `close`.
-        self.dropped = False
-        #: Whether a finalizer is closing it, so that nobody would hear of a failure.
-        self._unheard = False
-        #: What its writer holds, if that is a wrapper with a buffer of its own.
-        self.wrapper: Callable[[], Any] | None = None
-        _open_files.add(self)
-
-    def writable(self) -> bool:
-        return True
-
-    def seekable(self) -> bool:
-        return True
-
-    def write(self, data: Any) -> int:
-        if self.closed:
-            raise Invalid("the file is closed")
-        try:
-            if self.mode == "ab":
-                self._spool.seek(0, os.SEEK_END)
-            count = self._spool.write(data)
-            self._spool.flush()  # Or a forked child would write its copy of the buffer too.
-        except OSError:
-            self.discard()  # A wrapper whose last flush fails closes it all the same.
-            raise
-        self._sound, self._ended = self._exception() is None, ends_compressor(sys._getframe().f_back)
-        return count
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        return self._spool.seek(offset, whence)
-
-    def __exit__(self, kind: type[BaseException] | None, exception: BaseException | None, _: object) -> None:
-        if kind is None:
-            self._close()
-        elif not self.closed:
-            self.discard()
-            check_noticeable(exception, self.path)
-        else:
-            self.discard()
-
-    def __del__(self) -> None:
-        # The compressors of fsspec's OpenFile never close the file beneath them. One that is collected before its wrapper
-        # lacks what that still holds.
-        self._sound &= self.wrapper is None
-        self._dealloc_warn(self)
-        self._close()
-
-    def _dealloc_warn(self, dropped: object) -> None:
-        """Python's own wrappers call this when they are dropped, before they flush and close it."""
-        if self.closed:
-            return
-        self._unheard = True
-        if self._pid != os.getpid():  # A forked child must not publish its parent's half.
-            self.discard()
-        elif dropped is self and not self._sound or self._exception() or not self._ended and releases_exception():
-            self._give_up()
-
-    def _exception(self) -> BaseException | None:
-        exception = sys.exc_info()[1]
-        return None if exception is self._handled else exception
-
-    def _give_up(self) -> None:
-        self.discard()
-        self.dropped = True
-        warn_unfinished(self.path)
-
-    def close(self) -> None:
-        if not self.closed and (exception := self._exception()) is not None:
-            self.discard()
-            check_noticeable(exception, self.path)
-            # From a `with` block it goes on as it would have. One who closes the file in a handler must not think it saved.
-            raise exception
-        # No writer calls anything just as it leaves a handler. It is a destructor, such as that of one of pyarrow's streams.
-        if not self.closed and not self._ended and releases_exception():
-            self._give_up()
-        self._close()
-
-    def _close(self) -> None:
-        super().close()
-        if not self._deferred:
-            with warn_if_unheard(self.path, self._unheard and self._publish is not None):
-                try:
-                    self.commit()
-                except BaseException:
-                    self.dropped |= self._unheard  # Or a transaction would commit the rest without it.
-                    raise
-
-    def commit(self) -> None:
-        try:
-            if not self.closed and self.wrapper and (wrapper := self.wrapper()) is not None:
-                wrapper.close()
-            if self._publish is not None:
-                self._spool.seek(0)
-                self._publish(self._spool)
-        finally:
-            self.discard()
-
-    def discard(self) -> None:
-        self._publish = self._handled = None
-        self._spool.close()
-        super().close()
-
-
-_open_files: "weakref.WeakSet[FileToWrite]" = weakref.WeakSet()
-
-
-@atexit.register
-def _drop_files_if_dying() -> None:
-    """Python is about to close them, even if it is ending because of an exception."""
-    with ExitStack() as each:  # Warnings may be errors, and the first must not leave the other files to be published.
-        for file in list(_open_files):
-            if not file.closed and getattr(sys, "last_value", None) is not file._fatal:
-                each.callback(file._give_up)
-            elif not file.closed and file._pid == os.getpid():
-                each.callback(warn_still_open, file.path)
-
-
-class Compressed(io.BufferedIOBase):
-    """A compressor that closes the file beneath it, as fsspec's do not. So its writer hears if that cannot be published."""
-
-    def __init__(self, compressor: Any, file: FileToWrite) -> None:
-        self._compressor, self._file = compressor, file
-
-    def writable(self) -> bool:
-        return True
-
-    def write(self, data: Any) -> int:
-        return int(self._compressor.write(data))
-
-    def tell(self) -> int:
-        return int(self._compressor.tell())
-
-    def __del__(self) -> None:
-        self._dealloc_warn(self)
-        self.close()
-
-    def _dealloc_warn(self, wrapper: object) -> None:
-        self._file._dealloc_warn(wrapper)
-
-    def close(self) -> None:
-        super().close()
-        if self._file.closed:
-            with suppress(Invalid):
-                self._compressor.close()
-            return
-        try:
-            self._compressor.close()
-        finally:
-            self._file.close()
-
-
-class _Codec:
-    """Stands in for one of fsspec's, since `fsspec.open` applies those itself. It leaves any other file system's files alone."""
-
-    def __init__(self, plain: Callable[..., Any]) -> None:
-        self._plain = plain
-
-    def __call__(self, *arguments: Any, **options: Any) -> Any:
-        compressor = self._plain(*arguments, **options)
-        return Compressed(compressor, arguments[0]) if arguments and isinstance(arguments[0], FileToWrite) else compressor
-
-
-def adapt_compressors() -> None:
-    for name, codec in list(compr.items()):
-        if name is not None and not isinstance(codec, _Codec):
-            compr[name] = _Codec(codec)
-
-
 class FileSystemTransaction(fsspec.transaction.Transaction):
     """fsspec's transaction as one commit. Reads in it see its writes, over the version at which it first met their namespace."""
 
@@ -276,6 +84,10 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._renewals.callback(callback)
 
     def locate(self, address: Address, write: bool) -> Address:
+        if address.ref:
+            if write:
+                raise Invalid(f"a write to {address.host} would outlive an abort of fs.transaction; make it outside the block")
+            return address
         if self._pid != os.getpid():
             # The parent commits only what it knows to have been written.
             txn = self._open.get(address.namespace)
@@ -316,7 +128,7 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         with self._lock:
             self._ending = True
         with self._renewals:
-            unclosed = [file.path for file in self.files if commit and (file.dropped or not file.closed)]
+            unclosed = [file.path for file in self.files if commit and not file.closed]
             super().complete(commit and not unclosed)
             if unclosed:
                 raise Invalid(f"nothing was committed, since {unclosed[0]} was not closed, and may not be whole")

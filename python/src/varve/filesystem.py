@@ -4,7 +4,6 @@ import io
 import os
 import shutil
 import threading
-import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
@@ -24,9 +23,11 @@ from fsspec.implementations.local import make_path_posix
 from ._caches import appended_to, check_whole, digest
 from ._copies import placing
 from ._downloads import Wanted, download
-from ._fsspec_parts import FileSystemTransaction, FileToRead, FileToWrite, adapt_compressors, describe, folder
+from ._file_to_write import FileToWrite, adapt_compressors
+from ._fsspec_parts import FileSystemTransaction, FileToRead, describe, folder
 from ._looks import Looks
 from ._trees import check_folder, entered
+from ._writers import raise_if_dropped
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
 from .client import Client
@@ -114,6 +115,7 @@ class VarveFileSystem(AbstractFileSystem):
         return self._type(path) == "file"
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
+        raise_if_dropped()
         name = self._strip_protocol(path)
         entries = self._list(name, False) if name else [folder(namespace) for namespace in self.client.namespaces()]
         if not entries and "/" in name:
@@ -306,17 +308,15 @@ class VarveFileSystem(AbstractFileSystem):
         except BaseException:
             file.discard()
             raise
-        if outer is not file:
-            file.wrapper = weakref.ref(outer)
         return outer
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if mode == "rb":
             return FileToRead(self, path, self._locate(path), **options)
-        if mode not in ("wb", "xb", "ab"):
+        if mode not in ("wb", "w+b", "xb", "ab"):
             raise NotImplementedError(f"a file cannot be opened with the mode {mode!r}")
         at = self._locate(path, write=True)
-        condition, old = ({}, None) if mode == "wb" else self._find_old(at)
+        condition, old = ({}, None) if "w" in mode else self._find_old(at)
         if old is not None and mode == "xb":
             raise _Exists(f"{at} exists")
         options = _kept_from(old) | options
@@ -367,6 +367,7 @@ class VarveFileSystem(AbstractFileSystem):
         if self._call is not None:
             yield self._call
             return
+        raise_if_dropped()
 
         def progress(done: int, total: int) -> None:
             callback.set_size(total)
@@ -421,9 +422,11 @@ class VarveFileSystem(AbstractFileSystem):
             raise
 
     def _locate(self, path: str, write: bool = False) -> Address:
+        if self._call is None:
+            raise_if_dropped()
         at = Address.parse(self._strip_protocol(path))
         # Another thread may just be ending it. The property would then make a new one, which nobody commits.
-        if self._intrans and not at.ref and (transaction := self._transaction) is not None:
+        if self._intrans and (transaction := self._transaction) is not None:
             at = transaction.locate(at, write)
         if write or self._call is None:
             return at

@@ -8,6 +8,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Any, Literal
 
 from ._session import Message
+from ._writers import check_all_closed, raise_if_dropped
 from .address import Address
 from .changes import Change, Content, Put
 from .errors import Conflict, Denied, Invalid, NotFound, Overloaded, Unavailable, Unknown, VarveError
@@ -135,6 +136,9 @@ class Transaction:
         The loser gets a Conflict with the `paths`, and stays open: write those again, or choose a side. "ours" makes them
         what the transaction sees there, unless it wrote one on a condition, and "theirs" leaves them as they are now.
         """
+        raise_if_dropped()
+        if self._address.in_transaction:
+            check_all_closed(self._address.host)
         request = {**self._request(), "on_conflict": on_conflict or self._on_conflict}
         advice = f"commit {self.url()} again: a transaction commits at most once"
         if not self._address.in_transaction:

@@ -1,0 +1,200 @@
+"""The file system's files for writing, and fsspec's wrappers around them."""
+
+import io
+import os
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from fsspec.compression import compr
+from fsspec.core import OpenFiles
+from fsspec.implementations.zip import ZipFileSystem
+
+from ._sources import SPOOL_BYTES
+from ._writers import Writer
+from .errors import Invalid
+
+
+class FileToWrite(io.BufferedIOBase):
+    """It gathers its bytes locally, so a writer may seek and an upload can be repeated, and publishes them when it is closed."""
+
+    def __init__(self, path: str, mode: str, publish: Callable[[Any], None], deferred: bool) -> None:
+        self.path, self.mode, self._deferred = path, mode, deferred
+        self._publish: Callable[[Any], None] | None = publish
+        self._spool = tempfile.SpooledTemporaryFile(SPOOL_BYTES)  # noqa: SIM115
+        self._varve_writer = Writer(path)
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def readable(self) -> bool:
+        return "+" in self.mode
+
+    def read(self, size: int | None = -1) -> bytes:
+        """It works in any mode, since HDF5 reads back what it has written without asking."""
+        return self._spool.read(-1 if size is None else size)
+
+    def write(self, data: Any) -> int:
+        with self._changing():
+            if self.mode == "ab":
+                self._spool.seek(0, os.SEEK_END)
+            return self._spool.write(data)
+
+    def truncate(self, size: int | None = None) -> int:
+        position = self.tell()
+        size = position if size is None else size
+        with self._changing():
+            if size > self._spool.seek(0, os.SEEK_END):  # In memory it would not grow.
+                self._spool.rollover()
+            self._spool.seek(position)
+            self._spool.truncate(size)
+        return size
+
+    @contextmanager
+    def _changing(self) -> Iterator[None]:
+        if self.closed:
+            raise Invalid("the file is closed")
+        try:
+            yield
+            self._spool.flush()  # Or a forked child would write its copy of the buffer too.
+        except OSError:
+            self.discard()  # A wrapper whose last flush fails closes it all the same.
+            raise
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        return self._spool.seek(offset, whence)
+
+    def __exit__(self, kind: type[BaseException] | None, exception: BaseException | None, _: object) -> None:
+        if kind is None:
+            self.close()
+            return
+        try:
+            if not self.closed:
+                self._varve_writer.cut_short(exception)
+        finally:
+            self.discard()
+
+    def __del__(self) -> None:
+        try:
+            self._varve_writer.drop()
+        finally:
+            self.discard()
+
+    def _dealloc_warn(self, _wrapper: object) -> None:
+        self._varve_writer.note_wrapper_dropped()
+
+    def close(self) -> None:
+        if self.closed or not self._varve_writer.is_closing():
+            return
+        if (exception := self._varve_writer.exception()) is not None:
+            self.__exit__(type(exception), exception, None)
+            # From a `with` block it goes on as it would have. One who closes the file in a handler must not think it saved.
+            raise exception
+        self._varve_writer.end()
+        super().close()
+        if not self._deferred:
+            self.commit()
+
+    def commit(self) -> None:
+        try:
+            if not self.closed:
+                raise Invalid(f"{self.path} was not published, since it was not closed, and may not be whole")
+            if self._publish is not None:
+                self._spool.seek(0)
+                self._publish(self._spool)
+        finally:
+            self.discard()
+
+    def discard(self) -> None:
+        self._publish = None
+        self._varve_writer.end()
+        self._spool.close()
+        super().close()
+
+
+class Compressed(io.BufferedIOBase):
+    """A compressor that closes the file beneath it, as fsspec's do not."""
+
+    def __init__(self, compressor: Any, file: Any) -> None:
+        self._compressor, self._file = compressor, file
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        return int(self._compressor.write(data))
+
+    def tell(self) -> int:
+        return int(self._compressor.tell())
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        self._file._dealloc_warn(wrapper)
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        super().close()
+        if self._file.closed:
+            with suppress(ValueError):
+                self._compressor.close()
+            return
+        try:
+            self._compressor.close()
+        finally:
+            self._file.close()
+
+
+def _is_ours(file: Any) -> bool:
+    """It may be a cache's. Any other file system's files are left alone."""
+    return "_varve_writer" in getattr(file, "__dict__", ())
+
+
+class _Codec:
+    """Stands in for one of fsspec's, since `fsspec.open` applies those itself."""
+
+    def __init__(self, plain: Callable[..., Any]) -> None:
+        self._plain = plain
+
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        compressor = self._plain(*arguments, **options)
+        return Compressed(compressor, arguments[0]) if arguments and _is_ours(arguments[0]) else compressor
+
+
+def adapt_compressors() -> None:
+    for name, codec in list(compr.items()):
+        if name is not None and not isinstance(codec, _Codec):
+            compr[name] = _Codec(codec)
+
+
+_close_zip_plainly = ZipFileSystem.close
+
+
+def _close_zip(archive: Any) -> None:
+    """fsspec's own leaves the file beneath to its finalizer."""
+    _close_zip_plainly(archive)
+    for file in filter(_is_ours, getattr(archive.of, "fobjects", ())):
+        file.close()
+
+
+def _all_or_none(step: Callable[..., Any]) -> Callable[..., Any]:
+    """`open_files` stops at the first file that it cannot open or close. Its writer hears that, so the rest are not dropped."""
+
+    def discarding(several: Any, *arguments: Any) -> Any:
+        try:
+            return step(several, *arguments)
+        except BaseException:
+            for file in filter(_is_ours, [*several.files, *(file for one in several for file in one.fobjects)]):
+                with suppress(FileNotFoundError):
+                    if not file.closed:
+                        file.discard()
+            raise
+
+    return discarding
+
+
+ZipFileSystem.close = _close_zip
+OpenFiles.__enter__, OpenFiles.__exit__ = _all_or_none(OpenFiles.__enter__), _all_or_none(OpenFiles.__exit__)

@@ -1,0 +1,174 @@
+"""Only its writer's `close` publishes a file. One that is dropped instead may be a half, so it is discarded.
+
+A finalizer has nobody to raise to. So the loss is named at once, raised by the next call, and ends the process with status 1.
+"""
+
+import atexit
+import os
+import sys
+import threading
+import warnings
+import weakref
+from collections import deque
+from contextlib import suppress
+from functools import cache
+from types import FrameType
+
+from .errors import Invalid
+
+_open: "weakref.WeakValueDictionary[int, Writer]" = weakref.WeakValueDictionary()
+#: The paths of all the files that this process has dropped, and of those for which no call has raised yet.
+_dropped: list[str] = []
+_unraised: deque[str] = deque()
+_exiting = threading.Event()
+
+
+class Writer:
+    """Whoever has one file open. It tells that one's `close` from those of finalizers and of blocks that have failed."""
+
+    def __init__(self, path: str) -> None:
+        self.path, self.pid = path, os.getpid()
+        # A handler or a finalizer may write a whole file of its own.
+        self._handled, self._finalizer = sys.exc_info()[1], _running_finalizer()
+        self._wrapper_dropped = self.ended = False
+        _open[id(self)] = self
+        _watch_worker(self.pid)
+
+    def note_wrapper_dropped(self) -> None:
+        """Python's own wrappers say so just before their finalizer closes the file."""
+        self._wrapper_dropped = True
+
+    def is_closing(self) -> bool:
+        """Whether the present `close` is the writer's. Any other does nothing, since the writer may still hold the file."""
+        by_wrapper, self._wrapper_dropped = self._wrapper_dropped, False
+        return not by_wrapper and _running_finalizer() in (0, self._finalizer)
+
+    def exception(self) -> BaseException | None:
+        """What is cutting the file short. A wrapper closes it in the same way after an exception as without one."""
+        exception = sys.exc_info()[1]
+        return None if exception is self._handled else exception
+
+    def end(self) -> None:
+        """The writer knows what has become of the file."""
+        self.ended, self._handled = True, None
+
+    def cut_short(self, exception: BaseException | None) -> None:
+        """Ends it, and raises if the exception is one that the writer would take for success."""
+        if isinstance(exception, GeneratorExit):  # What an abandoned generator raises reaches nobody.
+            self.drop()
+        self.end()
+        exits_well = isinstance(exception, SystemExit) and not exception.code
+        if exits_well or isinstance(exception, GeneratorExit | StopIteration | StopAsyncIteration):
+            message = f"{self.path} was not published, since {exception!r} may have cut it short; close it before that"
+            raise Invalid(message) from exception
+
+    def drop(self) -> None:
+        if self.ended or self.pid != os.getpid():  # A forked child leaves it to its parent.
+            return
+        self.end()
+        _dropped.append(self.path)
+        _unraised.append(self.path)
+        if _exiting.is_set():
+            _report_at_exit()
+        else:
+            # With no registry it is shown every time, and not only for a path's first loss.
+            warnings.warn_explicit(_explain([self.path]), RuntimeWarning, __file__, 0, __name__)
+
+
+def raise_if_dropped() -> None:
+    """Raises once for each dropped file."""
+    paths = []
+    with suppress(IndexError):
+        while _unraised:
+            paths.append(_unraised.popleft())
+    if paths:
+        raise Invalid(f"{_explain(paths)}; this call did nothing")
+
+
+def check_all_closed(host: str) -> None:
+    """Raises if a transaction would commit without a file that this process began to write into it."""
+    for path in _dropped + [writer.path for writer in _still_open()]:
+        if path.partition("/")[0] == host:
+            raise Invalid(f"nothing was committed, since {path} was not closed, and may not be whole")
+
+
+def _explain(paths: list[str]) -> str:
+    return f"{', '.join(paths)} was not published, since it was never closed: write it in a `with` block, or call its close()"
+
+
+def _still_open() -> list[Writer]:
+    return [writer for writer in [ref() for ref in _open.valuerefs()] if writer and not writer.ended]
+
+
+def _running_finalizer() -> int:
+    """Identifies the innermost one, or is 0. That of Python's own files sets `_finalizing`, and calls their `close`."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None:
+        name = frame.f_code.co_name
+        if name == "__del__" or name == "close" and getattr(frame.f_locals.get("self"), "__dict__", {}).get("_finalizing"):
+            return id(frame)
+        frame = frame.f_back
+    return 0
+
+
+def _forget() -> None:
+    _open.clear()
+    _dropped.clear()
+    _unraised.clear()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_forget)
+
+
+def _name_losses() -> bool:
+    for writer in _still_open():
+        writer.end()
+        _dropped.append(writer.path)
+    with suppress(OSError, ValueError):
+        for path in _dropped:
+            print(f"varve: {_explain([path])}", file=sys.stderr)
+    return bool(_dropped)
+
+
+@atexit.register
+def _report_at_exit() -> None:
+    """An exit handler cannot set the status, and `os._exit` would skip the other handlers and lose what local files buffer.
+
+    So C's own `exit`, which comes when Python has done all that, is given a handler that ends the process.
+    """
+    _exiting.set()
+    if not _name_losses():
+        return
+    _dropped.clear()
+    try:
+        import ctypes
+
+        libc = ctypes.CDLL(None)
+        libc["__cxa_atexit"](libc._exit, ctypes.c_void_p(1), None)
+        libc["__cxa_atexit"](libc.fflush, None, None)
+    except (ImportError, OSError, AttributeError, TypeError):
+        _exit_now()
+
+
+@cache
+def _watch_worker(_pid: int) -> None:
+    """A worker of `multiprocessing` ends by `os._exit`, and runs only that module's handlers."""
+    if (processes := sys.modules.get("multiprocessing")) and processes.parent_process():
+        from multiprocessing.util import Finalize
+
+        Finalize(None, _report_in_worker, exitpriority=-1000)
+
+
+def _report_in_worker() -> None:
+    if _dropped or _still_open():
+        threading._shutdown()  # type: ignore[attr-defined]  # It has yet to wait for its threads, which may close their files.
+    if _name_losses():
+        _exit_now()
+
+
+def _exit_now() -> None:
+    for stream in (sys.stdout, sys.stderr):
+        with suppress(OSError, ValueError, AttributeError):
+            stream.flush()
+    os._exit(1)
