@@ -45,6 +45,7 @@ test-tools:
 	scripts/need-python.sh test/s3/testdata/requirements.txt
 	scripts/need-python.sh test/python/testdata/requirements.txt
 	scripts/need-rclone.sh
+	scripts/need-old-builds.sh
 	scripts/need-chromium.sh
 	$(MAKE) --no-print-directory alerts
 

@@ -1,0 +1,6 @@
+package harness
+
+// UseBuild makes the next StartDev run another build of varve, with further flags for every node.
+func (c *Cluster) UseBuild(binary string, serveArgs ...string) {
+	c.command = append(append([]string{binary}, c.command[1:]...), serveArgs...)
+}
