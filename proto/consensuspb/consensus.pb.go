@@ -246,7 +246,7 @@ type Message struct {
 	// Like a nudge, these two are not for Raft.
 	Probe  *Probe  `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	Answer *Answer `protobuf:"bytes,31,opt,name=answer,proto3" json:"answer,omitempty"`
-	// Of the group's members: with an answer, a change of members, and an entry that may vouch.
+	// Of the group's members: with an answer, while members or notaries change, and with an entry that may vouch.
 	Starts        []*Start `protobuf:"bytes,75,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -501,7 +501,10 @@ type Answer struct {
 	// The replica does not run. It cannot campaign, and tells of no members.
 	Stopped bool `protobuf:"varint,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// Its disk has lost it, so the term and the last entry are left out.
-	NoLog         bool `protobuf:"varint,10,opt,name=no_log,json=noLog,proto3" json:"no_log,omitempty"`
+	NoLog bool `protobuf:"varint,10,opt,name=no_log,json=noLog,proto3" json:"no_log,omitempty"`
+	// Voters that entries which it has not applied remove, and notaries that they name. The key is the index.
+	Removals      map[uint64]uint64  `protobuf:"bytes,11,rep,name=removals,proto3" json:"removals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Namings       map[uint64]*Naming `protobuf:"bytes,12,rep,name=namings,proto3" json:"namings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,19 +609,221 @@ func (x *Answer) GetNoLog() bool {
 	return false
 }
 
+func (x *Answer) GetRemovals() map[uint64]uint64 {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+func (x *Answer) GetNamings() map[uint64]*Naming {
+	if x != nil {
+		return x.Namings
+	}
+	return nil
+}
+
+// Naming is the entry by which a group takes other notaries, or none.
+type Naming struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// Nodes, as Raft IDs of generation 0.
+	Notaries      []uint64 `protobuf:"fixed64,2,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Naming) Reset() {
+	*x = Naming{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Naming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Naming) ProtoMessage() {}
+
+func (x *Naming) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Naming.ProtoReflect.Descriptor instead.
+func (*Naming) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Naming) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Naming) GetNotaries() []uint64 {
+	if x != nil {
+		return x.Notaries
+	}
+	return nil
+}
+
+// Note says how far a group has come on the word of some of its voters. One with no term only asks.
+type Note struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// An entry that a majority holds.
+	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// To a notary: the starts that the note rests on. From one: the later starts for which it refuses the note.
+	Starts        []*Start `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Note) Reset() {
+	*x = Note{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Note) ProtoMessage() {}
+
+func (x *Note) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Note.ProtoReflect.Descriptor instead.
+func (*Note) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Note) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Note) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Note) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Note) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Note) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+// Notes are sent to a notary, which answers each with what it holds of that group. They are also its file.
+type Notes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Notes []*Note                `protobuf:"bytes,1,rep,name=notes,proto3" json:"notes,omitempty"`
+	// Only in the file: the latest that it knows.
+	Starts        []*Start `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notes) Reset() {
+	*x = Notes{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notes) ProtoMessage() {}
+
+func (x *Notes) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notes.ProtoReflect.Descriptor instead.
+func (*Notes) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Notes) GetNotes() []*Note {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+func (x *Notes) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
 // Members are the voters as of a committed entry.
 type Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Voters        []uint64               `protobuf:"fixed64,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Departed      uint64                 `protobuf:"fixed64,3,opt,name=departed,proto3" json:"departed,omitempty"`
+	Notaries      []uint64               `protobuf:"fixed64,4,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +835,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +848,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Members) GetIndex() uint64 {
@@ -667,6 +872,13 @@ func (x *Members) GetDeparted() uint64 {
 	return 0
 }
 
+func (x *Members) GetNotaries() []uint64 {
+	if x != nil {
+		return x.Notaries
+	}
+	return nil
+}
+
 // Entry is an entry of a Raft log. Its index follows from its place in the message.
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -679,7 +891,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +903,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +916,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -737,14 +949,16 @@ type Applied struct {
 	Voters   []uint64               `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners []uint64               `protobuf:"fixed64,5,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// The voter that the last change of members removed, if it did that.
-	Departed      uint64 `protobuf:"fixed64,15,opt,name=departed,proto3" json:"departed,omitempty"`
+	Departed uint64 `protobuf:"fixed64,15,opt,name=departed,proto3" json:"departed,omitempty"`
+	// As in Naming.
+	Notaries      []uint64 `protobuf:"fixed64,16,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +970,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +983,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Applied) GetReplica() uint64 {
@@ -814,6 +1028,13 @@ func (x *Applied) GetDeparted() uint64 {
 	return 0
 }
 
+func (x *Applied) GetNotaries() []uint64 {
+	if x != nil {
+		return x.Notaries
+	}
+	return nil
+}
+
 // Paired is the row that says that the tables have had a log beside them.
 type Paired struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -823,7 +1044,7 @@ type Paired struct {
 
 func (x *Paired) Reset() {
 	*x = Paired{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1056,7 @@ func (x *Paired) String() string {
 func (*Paired) ProtoMessage() {}
 
 func (x *Paired) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1069,7 @@ func (x *Paired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paired.ProtoReflect.Descriptor instead.
 func (*Paired) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 // Disputed is the row that says that a replica differs from another, and that no majority has settled it.
@@ -860,7 +1081,7 @@ type Disputed struct {
 
 func (x *Disputed) Reset() {
 	*x = Disputed{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1093,7 @@ func (x *Disputed) String() string {
 func (*Disputed) ProtoMessage() {}
 
 func (x *Disputed) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1106,7 @@ func (x *Disputed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disputed.ProtoReflect.Descriptor instead.
 func (*Disputed) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 // Copied is the row that says that a replica's rows came in a snapshot, and that no independent majority has agreed with them since.
@@ -899,7 +1120,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1132,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1145,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copied) GetOrigin() uint64 {
@@ -947,7 +1168,7 @@ type DigestQuery struct {
 
 func (x *DigestQuery) Reset() {
 	*x = DigestQuery{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1180,7 @@ func (x *DigestQuery) String() string {
 func (*DigestQuery) ProtoMessage() {}
 
 func (x *DigestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1193,7 @@ func (x *DigestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestQuery.ProtoReflect.Descriptor instead.
 func (*DigestQuery) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DigestQuery) GetFormat() uint32 {
@@ -1020,7 +1241,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1253,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1266,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Digest) GetSum() []byte {
@@ -1101,7 +1322,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1334,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1347,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotHeader) GetFormat() uint32 {
@@ -1183,7 +1404,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1416,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1429,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetKeys() [][]byte {
@@ -1246,7 +1467,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1479,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1492,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SegmentHeader) GetNumber() uint64 {
@@ -1319,7 +1540,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1552,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1565,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaState) GetReplica() uint64 {
@@ -1462,7 +1683,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +
-	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\x90\x03\n" +
+	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xa5\x05\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1477,25 +1698,48 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"promotions\x12\x18\n" +
 	"\astopped\x18\t \x01(\bR\astopped\x12\x15\n" +
 	"\x06no_log\x18\n" +
-	" \x01(\bR\x05noLog\x1a=\n" +
+	" \x01(\bR\x05noLog\x12A\n" +
+	"\bremovals\x18\v \x03(\v2%.varve.consensus.Answer.RemovalsEntryR\bremovals\x12>\n" +
+	"\anamings\x18\f \x03(\v2$.varve.consensus.Answer.NamingsEntryR\anamings\x1a=\n" +
 	"\x0fPromotionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"S\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a;\n" +
+	"\rRemovalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aS\n" +
+	"\fNamingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.varve.consensus.NamingR\x05value:\x028\x01\"<\n" +
+	"\x06Naming\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
+	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\x9c\x01\n" +
+	"\x04Note\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12.\n" +
+	"\x06starts\x18\x05 \x03(\v2\x16.varve.consensus.StartR\x06starts\"d\n" +
+	"\x05Notes\x12+\n" +
+	"\x05notes\x18\x01 \x03(\v2\x15.varve.consensus.NoteR\x05notes\x12.\n" +
+	"\x06starts\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x06starts\"o\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\bdeparted\x18\x03 \x01(\x06R\bdeparted\"C\n" +
+	"\bdeparted\x18\x03 \x01(\x06R\bdeparted\x12\x1a\n" +
+	"\bnotaries\x18\x04 \x03(\x06R\bnotaries\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x9d\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb9\x01\n" +
 	"\aApplied\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x05 \x03(\x06R\blearners\x12\x1a\n" +
-	"\bdeparted\x18\x0f \x01(\x06R\bdeparted\"\b\n" +
+	"\bdeparted\x18\x0f \x01(\x06R\bdeparted\x12\x1a\n" +
+	"\bnotaries\x18\x10 \x03(\x06R\bnotaries\"\b\n" +
 	"\x06Paired\"\n" +
 	"\n" +
 	"\bDisputed\" \n" +
@@ -1553,7 +1797,7 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: varve.consensus.Batch
 	(*Start)(nil),          // 1: varve.consensus.Start
@@ -1561,37 +1805,48 @@ var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Message)(nil),        // 3: varve.consensus.Message
 	(*Probe)(nil),          // 4: varve.consensus.Probe
 	(*Answer)(nil),         // 5: varve.consensus.Answer
-	(*Members)(nil),        // 6: varve.consensus.Members
-	(*Entry)(nil),          // 7: varve.consensus.Entry
-	(*Applied)(nil),        // 8: varve.consensus.Applied
-	(*Paired)(nil),         // 9: varve.consensus.Paired
-	(*Disputed)(nil),       // 10: varve.consensus.Disputed
-	(*Copied)(nil),         // 11: varve.consensus.Copied
-	(*DigestQuery)(nil),    // 12: varve.consensus.DigestQuery
-	(*Digest)(nil),         // 13: varve.consensus.Digest
-	(*SnapshotHeader)(nil), // 14: varve.consensus.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 15: varve.consensus.SnapshotChunk
-	(*SegmentHeader)(nil),  // 16: varve.consensus.SegmentHeader
-	(*ReplicaState)(nil),   // 17: varve.consensus.ReplicaState
-	nil,                    // 18: varve.consensus.Answer.PromotionsEntry
+	(*Naming)(nil),         // 6: varve.consensus.Naming
+	(*Note)(nil),           // 7: varve.consensus.Note
+	(*Notes)(nil),          // 8: varve.consensus.Notes
+	(*Members)(nil),        // 9: varve.consensus.Members
+	(*Entry)(nil),          // 10: varve.consensus.Entry
+	(*Applied)(nil),        // 11: varve.consensus.Applied
+	(*Paired)(nil),         // 12: varve.consensus.Paired
+	(*Disputed)(nil),       // 13: varve.consensus.Disputed
+	(*Copied)(nil),         // 14: varve.consensus.Copied
+	(*DigestQuery)(nil),    // 15: varve.consensus.DigestQuery
+	(*Digest)(nil),         // 16: varve.consensus.Digest
+	(*SnapshotHeader)(nil), // 17: varve.consensus.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 18: varve.consensus.SnapshotChunk
+	(*SegmentHeader)(nil),  // 19: varve.consensus.SegmentHeader
+	(*ReplicaState)(nil),   // 20: varve.consensus.ReplicaState
+	nil,                    // 21: varve.consensus.Answer.PromotionsEntry
+	nil,                    // 22: varve.consensus.Answer.RemovalsEntry
+	nil,                    // 23: varve.consensus.Answer.NamingsEntry
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
 	3,  // 0: varve.consensus.Batch.messages:type_name -> varve.consensus.Message
 	1,  // 1: varve.consensus.Starts.peers:type_name -> varve.consensus.Start
-	7,  // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
+	10, // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
 	4,  // 3: varve.consensus.Message.probe:type_name -> varve.consensus.Probe
 	5,  // 4: varve.consensus.Message.answer:type_name -> varve.consensus.Answer
 	1,  // 5: varve.consensus.Message.starts:type_name -> varve.consensus.Start
-	6,  // 6: varve.consensus.Probe.members:type_name -> varve.consensus.Members
-	6,  // 7: varve.consensus.Answer.members:type_name -> varve.consensus.Members
-	18, // 8: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
-	8,  // 9: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
-	1,  // 10: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 6: varve.consensus.Probe.members:type_name -> varve.consensus.Members
+	9,  // 7: varve.consensus.Answer.members:type_name -> varve.consensus.Members
+	21, // 8: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
+	22, // 9: varve.consensus.Answer.removals:type_name -> varve.consensus.Answer.RemovalsEntry
+	23, // 10: varve.consensus.Answer.namings:type_name -> varve.consensus.Answer.NamingsEntry
+	1,  // 11: varve.consensus.Note.starts:type_name -> varve.consensus.Start
+	7,  // 12: varve.consensus.Notes.notes:type_name -> varve.consensus.Note
+	1,  // 13: varve.consensus.Notes.starts:type_name -> varve.consensus.Start
+	11, // 14: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
+	1,  // 15: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
+	6,  // 16: varve.consensus.Answer.NamingsEntry.value:type_name -> varve.consensus.Naming
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -1605,7 +1860,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,6 +102,7 @@ type Replica struct {
 	// These are set only by a leader.
 	Voters        []uint64 `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	CaughtUp      []uint64 `protobuf:"fixed64,5,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	Notaries      []uint64 `protobuf:"fixed64,6,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +168,13 @@ func (x *Replica) GetVoters() []uint64 {
 func (x *Replica) GetCaughtUp() []uint64 {
 	if x != nil {
 		return x.CaughtUp
+	}
+	return nil
+}
+
+func (x *Replica) GetNotaries() []uint64 {
+	if x != nil {
+		return x.Notaries
 	}
 	return nil
 }
@@ -389,13 +397,14 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\v2\x14.varve.fleet.ReplicaR\breplicas\x12$\n" +
 	"\x0estore_in_doubt\x18U \x01(\bR\fstoreInDoubt\x12\x1c\n" +
 	"\tmeta_full\x18\xba\x04 \x01(\bR\bmetaFull\x12\x1a\n" +
-	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\"x\n" +
+	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\"\x94\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\"\x8a\a\n" +
+	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\x12\x1a\n" +
+	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\x8a\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fmeta_damaged\x18\x02 \x01(\bR\vmetaDamaged\x12\x1f\n" +

@@ -65,6 +65,11 @@ func (m *Replica) CloneVT() *Replica {
 		copy(tmpContainer, rhs)
 		r.CaughtUp = tmpContainer
 	}
+	if rhs := m.Notaries; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Notaries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -262,6 +267,15 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Notaries) > 0 {
+		for iNdEx := len(m.Notaries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Notaries[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Notaries)*8))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.CaughtUp) > 0 {
 		for iNdEx := len(m.CaughtUp) - 1; iNdEx >= 0; iNdEx-- {
@@ -566,6 +580,9 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if len(m.CaughtUp) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CaughtUp)*8)) + len(m.CaughtUp)*8
+	}
+	if len(m.Notaries) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Notaries)*8)) + len(m.Notaries)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -974,6 +991,58 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CaughtUp", wireType)
+			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Notaries = append(m.Notaries, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Notaries) == 0 {
+					m.Notaries = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Notaries = append(m.Notaries, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notaries", wireType)
 			}
 		default:
 			iNdEx = preIndex
