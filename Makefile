@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build test test-tools race-build faults promise-check fuzz simulate mutants ordeal model seeds soak scale-bench peers lint alerts proto profile reference demo clean
+.PHONY: build quick test test-tools race-build faults promise-check fuzz simulate mutants ordeal model seeds soak scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 # The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
@@ -22,6 +22,14 @@ PACKAGES = $$(go list ./... | grep -Ev "^$$(go list -m)/test(/|$$)")
 # Under the race detector these start first, so that the others do not end long before them.
 SLOWEST = ./internal/node ./internal/storage/store ./internal/metadata/consensus
 LONGEST = ./test/endtoend ./test/promises ./test/ordeal
+
+# The loop for a developer, with Go alone: vet, the packages' tests but for the slow ones, and whole clusters under faults on simulated time.
+# It leaves out the packages that build programs or run clusters on the real clock. Go repeats only the tests that a change can reach.
+QUICK_PACKAGES = $$(echo "$(PACKAGES)" | grep -Ev '/(internal/node|internal/cli/dev|lab/mutants|lab/simulation/(sweep|toolchain))$$')
+quick:
+	go vet ./...
+	go test -parallel 8 -skip "^($$(grep '^Test' scripts/slow-tests.txt | paste -sd '|' -))$$" $(QUICK_PACKAGES)
+	$(MAKE) --no-print-directory simulate SEEDS=4
 
 # The packages' tests run twice: all at once, and a few at a time under the race detector, whose shadow memory
 # for hundreds of in-memory disks at once stalls a whole process for seconds (journal 19).
