@@ -31,6 +31,8 @@ Found by: an independent tester of the fix.
 
 ## Still open
 
+This has since been closed: see [journal 113](113-a-pack-is-owed-its-own-kind.md).
+
 A block can stay weaker than the scheme that its commit chose, with health `ok`, though never weaker than the default:
 
 - if `--protection` changes in the same command as the scheme;

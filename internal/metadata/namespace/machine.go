@@ -45,6 +45,8 @@ type Machine struct {
 	shortOfRoom bool
 	// owedBytes counts for OwedBytes.
 	owedBytes uint64
+	// leftWeak is what that function says of the rows.
+	leftWeak bool
 }
 
 // Seed writes the rows that a namespace starts with. Its founders may do so under different builds, so these never change:
@@ -61,6 +63,7 @@ func Open(rows *tables.Reader) (*Machine, error) {
 	}
 	m.touched.New = func() any { return &blockRows{} }
 	m.outcomes, m.owedBytes = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit)
+	m.leftWeak = leftWeak(rows, m.header)
 	return m, rows.Err()
 }
 
@@ -134,7 +137,7 @@ func (m *Machine) Progress() Progress {
 		p.Asking = awaitsVouch(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
 		p.Paused = slices.ContainsFunc(h.Working, m.paused)
 		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
-		p.Raising, p.Relieving = mayBeWeak(h), h.Fallbacks > 0
+		p.Raising, p.Relieving = mayBeWeak(h) || m.leftWeak, h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
 		if h.RecodableBytes > 0 && recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
 			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
@@ -188,7 +191,10 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs, notesSetbacks: entry.NotesSetbacks}
 	defer m.touched.Put(s.blocks)
 	defer s.blocks.reset()
-	s.header.Level = max(s.header.Level, entry.Level)
+	if s.header.Level < entry.Level {
+		s.takeUpOldRaises()
+		s.header.Level = entry.Level
+	}
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	s.sharesStaging, s.countsDeletion, s.shortSearches = entry.SharesStaging, entry.CountsDeletion, entry.ShortSearches
@@ -230,6 +236,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 func (m *Machine) Finish(batch *tables.Batch) {
 	batch.Put(tableKey(tableHeader), m.header)
 	m.leases.save(batch)
+	m.leftWeak = leftWeak(&batch.Reader, m.header)
 }
 
 // serve runs a client's request.

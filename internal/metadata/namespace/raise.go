@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -15,7 +16,7 @@ import (
 // moved to new ones, and says so with that entry's index. A later raise, or a weak pack that upkeep has made meanwhile,
 // changes the index, and so calls for another pass.
 
-// raises reports whether some block would survive more losses under the new settings.
+// raises reports whether some block of the default protection would survive more losses under the new settings.
 func raises(before, after *varvepb.Settings) bool {
 	for _, bytes := range []int{1, block.MaxBytes} {
 		if block.SchemeFor(after, "", bytes).GetParity() > block.SchemeFor(before, "", bytes).GetParity() {
@@ -25,33 +26,17 @@ func raises(before, after *varvepb.Settings) bool {
 	return false
 }
 
-// raiseChosen notes a raise of the copies or the stripe, which a commit can choose though the default protection does not.
-// Where the default changes too, the weak blocks may have chosen nothing, and go to the new default.
-func (s step) raiseChosen(before, after *varvepb.Settings) {
-	h := s.header
-	copies := after.Copies.GetParity() > before.Copies.GetParity()
-	stripes := after.Stripe.GetParity() > before.Stripe.GetParity()
-	if !s.raisesChosen || h.PackBytes == 0 || !copies && !stripes {
-		return
+// noteRaise comes before the settings change. The copies and the stripe count whatever the default is, since a commit can choose either.
+func (s step) noteRaise(after *varvepb.Settings) {
+	h, before := s.header, s.header.Settings
+	if h.PackBytes > 0 && raises(before, after) {
+		h.RaisedIndex = s.index
 	}
-	if h.RaisedIndex = s.index; before.GetProtection() == after.GetProtection() {
-		h.RaisesCopies, h.RaisesStripes = h.RaisesCopies || copies, h.RaisesStripes || stripes
+	if h.Level == level.Zero {
+		s.raiseChosen(before, after)
+	} else if h.PackBytes > 0 && (after.Copies.GetParity() > before.Copies.GetParity() || after.Stripe.GetParity() > before.Stripe.GetParity()) {
+		h.RaisedIndex = s.index
 	}
-}
-
-// chosenInstead returns the raised scheme of a pack's own kind, if that serves its blocks better than `owed`, or else nil.
-func chosenInstead(h *pb.Header, stores *stores, had, owed *block.Scheme) *block.Scheme {
-	var own *block.Scheme
-	switch copies, stripe := h.Settings.GetCopies(), h.Settings.GetStripe(); {
-	case h.RaisesCopies && had.GetData() == 1 && (copies.GetParity() > owed.GetParity() || stores.exposes(had, owed)):
-		own = copies
-	case h.RaisesStripes && had.GetData() > 1 && stripe.GetParity() >= owed.GetParity():
-		own = stripe
-	}
-	if own.GetParity() <= had.GetParity() || block.Width(own) > stores.machines || stores.exposes(had, own) {
-		return nil
-	}
-	return own
 }
 
 // mayBeWeak reports whether a pass is called for.
@@ -70,33 +55,60 @@ func (s step) recheckRaises() {
 	s.header.RaisesRechecked = true
 }
 
-// stronger returns the scheme that a block of this pack should move to, or nil if it is strong enough.
-func stronger(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
-	settings := h.Settings
-	had, owed := row.Pack.GetScheme(), block.SchemeFor(settings, "", int(blockBytes))
-	// Small blocks end in stripes, and these are not in the queue for that.
-	if row.RecodableMs == 0 && recodes(settings) && !stores.exposes(settings.Copies, settings.Stripe) {
-		owed = settings.Stripe
+// ofItsKind returns the namespace's stripe for a stripe, and its copies for copies.
+func ofItsKind(settings *varvepb.Settings, had *block.Scheme) *block.Scheme {
+	if had.GetData() > 1 {
+		return settings.GetStripe()
 	}
-	if own := chosenInstead(h, stores, had, owed); own != nil {
-		return own
-	}
-	if owed.GetParity() <= had.GetParity() || stores.exposes(had, owed) {
-		return nil
-	}
-	return owed
+	return settings.GetCopies()
 }
 
-// awaitsZones goes by the packs' schemes alone, and takes any of them to have blocks of every size.
+// defaultFor returns the scheme that a block of this pack would have, had its commit chosen none.
+func defaultFor(settings *varvepb.Settings, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+	// Small blocks end in stripes, and these are not in the queue for that.
+	if row.RecodableMs == 0 && recodes(settings) && !stores.exposes(settings.Copies, settings.Stripe) {
+		return settings.Stripe
+	}
+	return block.SchemeFor(settings, "", int(blockBytes))
+}
+
+// improves reports whether a scheme survives more losses than the one that a pack had, and a zone if that did.
+func (s *stores) improves(had, scheme *block.Scheme) bool {
+	return scheme.GetParity() > had.GetParity() && !s.exposes(had, scheme)
+}
+
+func (s *stores) fit(scheme *block.Scheme) bool { return block.Width(scheme) <= s.machines }
+
+// stronger returns the scheme that a block of this pack should move to, or nil if there is none for now. A block is owed as much as
+// the default gives, and as much as the namespace's present scheme of its pack's kind, which its commit may have chosen.
+func stronger(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+	had := row.Pack.GetScheme()
+	usual, own := defaultFor(h.Settings, stores, row, blockBytes), ofItsKind(h.Settings, had)
+	// Of two that are as strong, the stripe takes less room.
+	ownServesBetter := own.GetParity() > usual.GetParity() || own.GetParity() == usual.GetParity() && had.GetData() > 1
+	switch {
+	case stores.improves(had, own) && stores.fit(own) && (ownServesBetter || !stores.improves(had, usual)):
+		return own
+	case own.GetParity() > usual.GetParity() && had.GetData() > 1:
+		// It has to wait for its own. Meanwhile it gets the default's parity, but as a stripe, or else it would be owed no more.
+		if meanwhile := (&block.Scheme{Data: had.Data, Parity: usual.GetParity()}); stores.improves(had, meanwhile) && stores.fit(meanwhile) {
+			return meanwhile
+		}
+	case stores.improves(had, usual):
+		return usual
+	}
+	return nil
+}
+
+// awaitsZones reports whether some pack is owed a scheme for which there are too few zones or stores. It goes by the packs' schemes alone,
+// and takes any of them to have blocks of every size.
 func awaitsZones(rows *tables.Reader, h *pb.Header, stores *stores) bool {
 	return slices.ContainsFunc(storedSchemes(rows), func(had *block.Scheme) bool {
-		schemes := block.SchemesInUse(h.Settings)
-		if h.RaisesStripes && had.GetData() > 1 {
-			schemes = append(schemes, h.Settings.GetStripe())
-		}
-		return slices.ContainsFunc(schemes, func(owed *block.Scheme) bool {
-			return owed.GetParity() > had.GetParity() && stores.exposes(had, owed)
-		})
+		own := ofItsKind(h.Settings, had)
+		return own.GetParity() > had.GetParity() && !stores.fit(own) ||
+			slices.ContainsFunc(append(block.SchemesInUse(h.Settings), own), func(owed *block.Scheme) bool {
+				return owed.GetParity() > had.GetParity() && stores.exposes(had, owed)
+			})
 	})
 }
 
@@ -177,8 +189,13 @@ func (s *surveyor) addWeak(found *pb.Weak, row *pb.Pack, start *pb.PackOffset, s
 // noteWeak follows a swap. Compaction may have put a weak block where the leader's pass has been already.
 func (s step) noteWeak(pack *blockpb.Pack) {
 	row := &pb.Pack{}
-	if s.header.RaisedIndex != 0 && s.rows.Get(packKey(pack.Id), row) &&
-		slices.ContainsFunc(pack.Blocks, func(b *blockpb.Block) bool { return stronger(s.header, &s.stores, row, b.Size) != nil }) {
+	weak := func(b *blockpb.Block) bool {
+		if s.header.Level == level.Zero {
+			return weakAtLevelZero(s.header, &s.stores, row, b.Size)
+		}
+		return stronger(s.header, &s.stores, row, b.Size) != nil
+	}
+	if s.header.RaisedIndex != 0 && s.rows.Get(packKey(pack.Id), row) && slices.ContainsFunc(pack.Blocks, weak) {
 		s.header.RaisedIndex = s.index
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -95,15 +95,82 @@ func TestChosenCopiesRiseThoughTheStripeLacksZones(t *testing.T) {
 	}
 }
 
-func TestAChosenSchemeMayRiseOnlyToTheDefault(t *testing.T) {
-	b := raisedAfterChoice(t, withSchemes(block.Erasure, 2, 2, 1), block.Erasure, withSchemes(block.Replicated, 2, 3, 3))
-	scheme, waits := b.owed()
-	knownbug.Expect(t, "chosen-scheme-stays", scheme == "" && !waits, "a chosen 2+1 stays when the stripe becomes 3+3 and the default changes with it")
-
-	b = raisedAfterChoice(t, withSchemes(block.Replicated, 3, 2, 1), block.Erasure, withSchemes(block.Replicated, 3, 9, 3))
-	for _, node := range []uint32{4, 8, 12} {
-		b.news(node, func(s *pb.Store) { s.Zone = "1" })
+// pass does what a leader would for the one block, and reports whether the raise is over.
+func (b *rig) pass() (over bool) {
+	survey := &pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{}}}}
+	if found := b.ask(survey); len(found.Places) > 0 {
+		scheme, nodes := found.Weak.Schemes[0], []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+		pack := b.pack(put("a", "x").Blocks, nodes[:block.Width(scheme)]...)
+		pack.Scheme = scheme
+		swap := &pb.Swap{Packs: []*blockpb.Pack{pack}, From: []*blockpb.PackId{b.packOf("a").Id}}
+		b.wantCode(b.apply(&pb.Command{Op: &pb.Command_Swap{Swap: swap}}).Error, "")
 	}
-	scheme, _ = b.owed()
-	knownbug.Expect(t, "chosen-scheme-stays", scheme == "1+2", "a chosen stripe that lacks zones for 9+3 becomes three copies, which are owed no more")
+	if found := b.ask(survey).Weak; !found.AwaitsZones {
+		b.apply(&pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: found.RaisedIndex}}})
+	}
+	return !b.machine.Progress().Raising
+}
+
+func TestAPackIsOwedTheSchemeOfItsKindThoughTheDefaultChangesToo(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after *varvepb.Settings
+		want          string
+	}{
+		"a stripe": {withSchemes(block.Erasure, 2, 2, 1), withSchemes(block.Replicated, 2, 3, 3), "3+3"},
+		"copies":   {withSchemes(block.Replicated, 2, 2, 1), withSchemes(block.Erasure, 4, 2, 1), "1+3"},
+		"one copy": {withSchemes(block.Replicated, 1, 2, 1), withSchemes(block.Auto, 3, 6, 3), "6+3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := raisedAfterChoice(t, c.before, c.before.GetProtection(), c.after)
+			if scheme, waits := b.owed(); scheme != c.want || waits || !b.machine.Progress().Raising || !b.pass() {
+				t.Fatalf("it is owed %q, want %s; the pass waits: %t", scheme, c.want, waits)
+			}
+		})
+	}
+}
+
+func TestAStripeThatWaitsForAZoneGetsTheDefaultsParityAndStaysOwedItsOwn(t *testing.T) {
+	b := raisedAfterChoice(t, withSchemes(block.Replicated, 3, 2, 1), block.Erasure, withSchemes(block.Replicated, 3, 9, 3))
+	rezone := func(zone string) {
+		for _, node := range []uint32{4, 8, 12} {
+			b.news(node, func(s *pb.Store) { s.Zone = zone })
+		}
+	}
+	if rezone("1"); b.pass() || block.FormatScheme(b.packOf("a").Scheme) != "2+2" {
+		t.Fatalf("with three zones it is %v, and the raise goes on: %t", b.packOf("a").Scheme, b.machine.Progress().Raising)
+	}
+	if rezone("0"); !b.pass() || block.FormatScheme(b.packOf("a").Scheme) != "9+3" {
+		t.Fatalf("with four zones it is %v, and the raise goes on: %t", b.packOf("a").Scheme, b.machine.Progress().Raising)
+	}
+}
+
+func TestARaiseWaitsForTheStoresThatAChosenStripeNeeds(t *testing.T) {
+	b := raisedAfterChoice(t, withSchemes(block.Replicated, 2, 6, 1), block.Erasure, withSchemes(block.Replicated, 2, 9, 3))
+	b.news(12, func(s *pb.Store) { s.Absent, s.Incarnation = true, 2 })
+	if b.pass() {
+		t.Fatalf("the raise is over, and the block is %v", b.packOf("a").Scheme)
+	}
+}
+
+func TestWhatLevelZeroLeftWeakIsRaisedThoughTheNamespaceIsIdle(t *testing.T) {
+	b := newRigAt(t, level.Zero)
+	configure := func(settings *varvepb.Settings) {
+		b.wantCode(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: settings}}).Error, "")
+	}
+	configure(withSchemes(block.Erasure, 2, 2, 1))
+	b.lease = b.openLease()
+	command := b.request(three(), put("a", "x"))
+	command.GetCommit().Packs[0].Scheme = &block.Scheme{Data: 2, Parity: 1}
+	if b.wantVersion(b.apply(command), 1); b.machine.Progress().Raising {
+		t.Fatal("a pass is called for, and nothing is weak")
+	}
+	configure(withSchemes(block.Replicated, 2, 3, 3))
+	b.apply(&pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: b.machine.header.RaisedIndex}}})
+	if b.restart(); b.machine.header.RaisedIndex != 0 || !b.machine.Progress().Raising || !b.census(&pb.Census{}).Raising {
+		t.Fatal("the old raise has not ended as it did, or its weak pack goes unnoticed")
+	}
+	b.level = level.One
+	if b.apply(advancing()); !b.machine.Progress().Raising || !b.pass() || block.FormatScheme(b.packOf("a").Scheme) != "3+3" {
+		t.Fatalf("the block is %v", b.packOf("a").Scheme)
+	}
 }

@@ -116,10 +116,7 @@ func (s step) configure(change, ifRetention *varvepb.Settings) *pb.Result {
 	if err := checkSettings(settings, change, s.stores.machines); err != nil {
 		return failed(err)
 	}
-	if s.header.PackBytes > 0 && raises(s.header.Settings, settings) {
-		s.header.RaisedIndex = s.index
-	}
-	s.raiseChosen(s.header.Settings, settings)
+	s.noteRaise(settings)
 	s.header.Settings, s.header.SettingsIndex, s.header.NextExpiryMs = settings, s.index, 0
 	return succeeded(s.header.Head)
 }
