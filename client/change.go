@@ -59,6 +59,7 @@ type Change struct {
 	metadata    map[string]string
 	s3Headers   map[string]string
 	ifVersion   *uint64
+	ifSeen      *varvepb.Seen
 }
 
 // Put writes a file, whose type is the ContentTypeOf its path.
@@ -109,6 +110,14 @@ func (c Change) IfVersion(version uint64) Change { c.ifVersion = &version; retur
 // IfAbsent makes the commit a Conflict if a path that the change writes exists.
 func (c Change) IfAbsent() Change { return c.IfVersion(0) }
 
+// IfSeen is for a Put or Delete of one file in a transaction or a branch. It makes the write a Conflict if the path has been
+// written there since a Stat or a listing gave that File, which is the zero File for an absent path. Unlike IfVersion, it
+// does not stand in the way of Ours when the transaction is committed.
+func (c Change) IfSeen(file File) Change {
+	c.ifSeen = &varvepb.Seen{Version: file.Version, Written: file.written}
+	return c
+}
+
 // check finds a bad path before any byte is uploaded.
 func (c *Change) check() error {
 	checkPath := names.CheckPath
@@ -131,7 +140,7 @@ func (c *Change) check() error {
 }
 
 func (c *Change) encode() *varvepb.Change {
-	change := &varvepb.Change{Path: c.path, Recursive: c.recursive, IfVersion: c.ifVersion}
+	change := &varvepb.Change{Path: c.path, Recursive: c.recursive, IfVersion: c.ifVersion, IfSeen: c.ifSeen}
 	switch c.op {
 	case opPut:
 		put := &varvepb.Put{ContentType: c.contentType, Metadata: c.metadata, S3Headers: c.s3Headers}

@@ -90,7 +90,7 @@ by their blocks' hashes, never by time. What --include and --exclude leave out i
 Upwards, only blocks that the namespace lacks are sent; and if nothing differs, no version is made.
 A file that ` + "`varve lost`" + ` lists is sent again, which heals it.
 If another writer changes one of the same paths meanwhile, the sync is a conflict and applies nothing.
-That is not so for another writer in the same branch or transaction.`
+That holds in a branch or a transaction too, though there over 1,000 changes go in parts, and the earlier parts stay.`
 	s.addUploading(s.addTo(command))
 	s.resumable = true
 	s.addPatterns(command)
@@ -253,11 +253,10 @@ func put(local localFile, source client.Source) client.Change {
 	return client.Put(local.path, source).WithMetadata(local.with(nil))
 }
 
-// ifStill keeps a change from undoing a write that the listing did not show. In a transaction or a branch its
-// commit sees to that, and a condition that nobody asked for would stand in the way of --on-conflict ours.
+// ifStill keeps a change from undoing a write that the listing did not show.
 func (s *syncer) ifStill(change client.Change, listed client.File) client.Change {
 	if s.report.Transaction != "" {
-		return change
+		return change.IfSeen(listed)
 	}
 	return change.IfVersion(listed.Version)
 }

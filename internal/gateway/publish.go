@@ -133,10 +133,10 @@ func (g *Gateway) Begin(ctx context.Context, to Destination, mostBytes int64) (*
 // Add adds a change. For a put it reads the content to its end; for any other change content is nil.
 func (p *Publish) Add(change *varvepb.Change, content Content) error {
 	added := &pb.Change{Change: change, IfEtag: change.GetIfEtag()}
-	if added.IfEtag != "" {
+	if added.IfEtag != "" || change.GetIfSeen() != nil {
 		ofOneFile := change.GetPut() != nil || change.GetDelete() != nil && !change.GetDelete().MissingOk && !change.Recursive
 		if !ofOneFile || p.to.Transaction == "" {
-			return errs.New(errs.Invalid, "if_etag is for a put or delete of one file in a transaction or a branch; give %q an if_version", change.Path)
+			return errs.New(errs.Invalid, "if_etag and if_seen are for a put or delete of one file in a transaction or a branch; give %q an if_version", change.Path)
 		}
 		change.IfEtag = "" // The log has its own field.
 	}

@@ -114,6 +114,7 @@ func (p *plan) add(c *pb.Change, from string) error {
 	change := c.Change
 	p.changeID = c.Id
 	p.checkEtag(change.Path, c.IfEtag)
+	p.checkSeen(change.Path, change.IfSeen)
 	if put := change.GetPut(); put != nil {
 		file := &pb.File{Blocks: c.Blocks, ContentType: put.ContentType, Metadata: metadataList(put.Metadata), Object: c.Object}
 		for _, b := range c.Blocks {
@@ -305,6 +306,21 @@ func (p *plan) delete(path string, file *pb.File) {
 func (p *plan) checkCondition(path string, file *pb.File, ifVersion *uint64) {
 	if ifVersion != nil && *ifVersion != file.GetBirth() {
 		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: publicVersion(file)})
+	}
+}
+
+// checkSeen keeps one writer of a transaction from undoing what another has written there since it looked. Unlike a
+// condition it does not mark the intent, since it says nothing of the commits that the transaction may contest.
+func (p *plan) checkSeen(path string, seen *varvepb.Seen) {
+	if seen == nil {
+		return
+	}
+	var now *varvepb.File
+	if file := p.base.file(path); file != nil {
+		now = p.base.stamped(path, file)
+	}
+	if now.GetVersion() != seen.Version || now.GetWritten() != seen.Written {
+		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: now.GetVersion()})
 	}
 }
 
