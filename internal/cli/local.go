@@ -106,6 +106,7 @@ func (f steadyFile) check(n int, readErr error) (int, error) {
 // a dataset with a part left out would pass for the whole, and then names them all.
 func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit func(localFile)) error {
 	var unusable []string
+	var advice string
 	err := walkFolder(dir, "", func(within string, entry fs.DirEntry, err error) error {
 		name := inFolder(dir, within)
 		switch {
@@ -118,7 +119,12 @@ func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit fun
 			return filepath.SkipDir
 		case !entry.IsDir() && s.takes(within) && !isPartial(entry.Name()):
 			var file localFile
-			if file, err = newLocalFile(name, folder+within, s.followLinks); err == nil {
+			if file, err = newLocalFile(name, folder+within, s.followLinks); err == nil && file.kind == kindLink && !s.keepLinks {
+				if err = s.checkLink(dir, within, file.target); err != nil {
+					advice = "\n" + linkAdvice
+				}
+			}
+			if err == nil {
 				visit(file)
 			}
 		}
@@ -128,7 +134,7 @@ func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit fun
 		return nil
 	})
 	if err == nil && len(unusable) > 0 {
-		return invalid("%s cannot be published; mend them, or leave them out with --exclude:%s", count(len(unusable), "file"), strings.Join(unusable, ""))
+		return invalid("%s cannot be published; mend them, or leave them out with --exclude:%s%s", count(len(unusable), "file"), strings.Join(unusable, ""), advice)
 	}
 	return err
 }

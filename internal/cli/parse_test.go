@@ -94,7 +94,7 @@ func TestPutRefusesAWholeFolderForOneThingThatItCannotStore(t *testing.T) {
 		must(t, create(filepath.Join(dir, name)))
 		modes := []string{"--follow-links=true", "--follow-links=false"}
 		if _, err := os.Readlink(filepath.Join(dir, name)); err == nil {
-			modes = modes[:1] // A link that is not followed is stored.
+			modes = modes[:1] // Links that are not followed have a test of their own.
 		}
 		for _, mode := range modes {
 			status, output := run(t, "put", "-r", mode, dir, "varve://tiles/", "--json", "--endpoint", untouchable(t))

@@ -53,8 +53,9 @@ func (a *app) putCommand() *cobra.Command {
 	command.Long = `Publish a file, standard input, or with -r the contents of a folder, as one atomic commit.
 An ADDRESS that ends in "/" takes the file's own name. A large put that is cut off goes on where it stopped, if it is repeated.
 
-Executable bits and modification times are kept, and with -r symbolic links too. A socket, pipe or device, a file that cannot be
-read and a name that cannot be a path are all reported, and then nothing is published. Empty folders are not kept.`
+Executable bits and modification times are kept, and with -r symbolic links too. A link that leads out of the folder needs
+--follow-links or --keep-links. Such a link, a socket, pipe or device, a file that cannot be read
+and a name that cannot be a path are all reported, and then nothing is published. Empty folders are not kept.`
 	p.addPatterns(command)
 	p.addFollowing(command)
 	p.addUploading(p.addTo(command))

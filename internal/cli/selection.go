@@ -11,8 +11,8 @@ import (
 // selection says which files of a folder a transfer takes.
 type selection struct {
 	// Each pattern matches a whole path within the folder.
-	include, exclude []string
-	followLinks      bool
+	include, exclude       []string
+	followLinks, keepLinks bool
 }
 
 func (s *selection) addPatterns(command *cobra.Command) {
@@ -24,6 +24,10 @@ func (s *selection) addFollowing(command *cobra.Command) {
 	// This publishes the bytes behind a link; nothing was measured. It is off so that a tree comes back as it was (journal
 	// 67), and no file from outside it is published unasked. Turn it on when readers will not have the links' targets.
 	command.Flags().BoolVarP(&s.followLinks, "follow-links", "L", false, "upload the file that a symbolic link points to, instead of the link")
+	// This publishes every link as it is; nothing was measured. It is off because the text of a link into a cache would pass
+	// for the data (journal 109). Turn it on when readers will have what the links point to, as with /usr/bin/python3.
+	command.Flags().BoolVar(&s.keepLinks, "keep-links", false, "upload a symbolic link as a link even if it leads out of the folder")
+	command.MarkFlagsMutuallyExclusive("follow-links", "keep-links")
 }
 
 // globFlag reads globs much as .gitignore does: one with no inner slash matches a name at any depth, and a folder stands for all in it.

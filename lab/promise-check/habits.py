@@ -193,7 +193,7 @@ class Gardener(CommandJob):
             (down / "mine.keep").write_text("excluded")
             (down / "stale").write_text("chosen")
             before, kept = self.survey(outside), {"mine.keep": self.survey(down)["mine.keep"]}
-            if not self.varve("sync", up, address)[1]:
+            if not self.varve("sync", "--keep-links", up, address)[1]:
                 return
             self.varve("get", "-r", address, down)
             call, _ = self.varve("sync", "--delete", "--exclude", "*.keep", address, down)

@@ -74,7 +74,7 @@ func wantPlanted(t *testing.T, dir string, want ...string) {
 func modesTimesAndLinksAreKept(t *testing.T, s shell) {
 	entries := []string{"bin/run*", "data/a", "etc -> /etc", "gone -> nowhere", "latest -> data", "same -> data/a"}
 	dir, copied := plant(t, t.TempDir(), entries...), t.TempDir()
-	wantCommit(t, s.run("put", "-r", dir, "~/p/", "--key", "k"), 1, false)
+	wantCommit(t, s.run("put", "-r", dir, "~/p/", "--key", "k", "--keep-links"), 1, false)
 	s.run("cp", "-r", "~/p/", "~/q/").OK(t)
 	s.run("get", "-r", "~/q/", copied).OK(t)
 	wantPlanted(t, copied, entries...)
@@ -87,12 +87,12 @@ func modesTimesAndLinksAreKept(t *testing.T, s shell) {
 
 	t.Log("A time alone is no change, and a mode is one.")
 	must(t, os.Chtimes(filepath.Join(dir, "data/a"), time.Time{}, time.Now()))
-	wantCommit(t, s.run("put", "-r", dir, "~/p/", "--key", "k"), 1, true)
-	wantJSON(t, s.run("sync", dir, "~/p/"), object{"changed": false})
-	wantCommit(t, s.run("put", "-r", dir, "~/p/"), 3, false)
+	wantCommit(t, s.run("put", "-r", dir, "~/p/", "--key", "k", "--keep-links"), 1, true)
+	wantJSON(t, s.run("sync", dir, "~/p/", "--keep-links"), object{"changed": false})
+	wantCommit(t, s.run("put", "-r", dir, "~/p/", "--keep-links"), 3, false)
 	s.wantDiff("", "~")
 	must(t, os.Chmod(filepath.Join(dir, "bin/run"), 0o600))
-	s.run("sync", dir, "~/p/").OK(t)
+	s.run("sync", dir, "~/p/", "--keep-links").OK(t)
 	s.wantDiff("modified p/bin/run", "~")
 	wantJSON(t, s.run("sync", "~/p/", copied), object{"modified": 1, "unchanged": 5})
 	wantPlanted(t, copied, append([]string{"bin/run"}, entries[1:]...)...)
@@ -105,7 +105,7 @@ func noLinkLeadsOutside(t *testing.T, s shell) {
 	top := plant(t, t.TempDir(), "outside/victim")
 	outside, inside := filepath.Join(top, "outside"), filepath.Join(top, "inside")
 	links := []string{"absolute -> " + outside, "file -> ../outside/victim", "relative -> ../outside"}
-	s.run("put", "-r", plant(t, t.TempDir(), links...), "~/").OK(t)
+	s.run("put", "-r", plant(t, t.TempDir(), links...), "~/", "--keep-links").OK(t)
 	for range 2 {
 		s.run("get", "-r", "~/", inside).OK(t)
 		s.run("get", "~/absolute", filepath.Join(inside, "absolute")).OK(t)
