@@ -44,6 +44,8 @@ type fetcher struct {
 	root   *os.Root
 	bar    *progress
 	dryRun bool
+	// spell, in tests, stands for a file system that takes several names for one.
+	spell func(name string) string
 }
 
 // download says how the local file differed, which has no Kind if it did not. A time alone is mended, and does not count.
@@ -63,6 +65,9 @@ func (f fetcher) download(ctx context.Context, seen seenFile, name string) (clie
 		d, _ := f.compare(ctx, stat.File, want, name)
 		f.bar.done.Add(stat.Size)
 		return d, nil
+	}
+	if err := f.checkApart(name, seen.lookalikes); err != nil {
+		return client.Difference{}, err
 	}
 	if f.root, err = enter(f.root, path.Dir(name)); err != nil {
 		return client.Difference{}, err

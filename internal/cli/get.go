@@ -77,7 +77,8 @@ func (a *app) getCommand() *cobra.Command {
 A file gets its name only once all its hashes are checked, so a failure leaves no wrong file.
 A repeat skips the files that are there, and goes on with those that were cut off.
 Executable bits, times and symbolic links come back. With -r, nothing is written outside LOCAL, whatever any link says.
-If there is both a file a and a file a/b, the first is saved as a~1.`
+If there is both a file a and a file a/b, the first is saved as a~1.
+If LOCAL takes two names for one, as IMG.tif and img.tif where case is ignored, the second is not saved, and that is an error.`
 	command.Flags().BoolVarP(&recursive, "recursive", "r", false, "download all that is in a folder")
 	command.Flags().StringVar(&manifest, "manifest", "", "also write a snapshot's manifest to `FILE`, with which 'varve verify' checks the copy offline")
 	chosen.addPatterns(command)
@@ -85,12 +86,14 @@ If there is both a file a and a file a/b, the first is saved as a~1.`
 }
 
 func (s *selection) getFolder(ctx context.Context, c *client.Client, from client.Address, dir string, bar *progress) (tally, error) {
-	from = asFolder(from)
+	return s.saveFolder(ctx, fetcher{client: c, bar: bar}, asFolder(from), dir)
+}
+
+func (s *selection) saveFolder(ctx context.Context, f fetcher, from client.Address, dir string) (tally, error) {
 	// The folder is made only when there is something to put in it.
-	var root *os.Root
 	openRoot := sync.OnceValue(func() (err error) {
 		if err = os.MkdirAll(dir, 0o777); err == nil {
-			root, err = os.OpenRoot(dir)
+			f.root, err = os.OpenRoot(dir)
 		}
 		return err
 	})
@@ -98,7 +101,7 @@ func (s *selection) getFolder(ctx context.Context, c *client.Client, from client
 	var skipped atomic.Int64
 	var mu sync.Mutex
 	renamed := map[string]string{}
-	t, err := walkLaidOut(ctx, c, from, s, bar, func(ctx context.Context, file seenFile, local string) error {
+	t, err := walkLaidOut(ctx, f.client, from, s, lookalikes{}, f.bar, func(ctx context.Context, file seenFile, local string) error {
 		if err := openRoot(); err != nil {
 			return err
 		}
@@ -107,7 +110,7 @@ func (s *selection) getFolder(ctx context.Context, c *client.Client, from client
 			renamed[own] = local
 			mu.Unlock()
 		}
-		d, err := fetcher{client: c, root: root, bar: bar}.download(ctx, file, local)
+		d, err := f.download(ctx, file, local)
 		if err == nil && d.Kind == "" {
 			skipped.Add(1)
 		}
@@ -116,8 +119,8 @@ func (s *selection) getFolder(ctx context.Context, c *client.Client, from client
 	if err == nil {
 		err = openRoot()
 	}
-	if root != nil {
-		_ = root.Close()
+	if f.root != nil {
+		_ = f.root.Close()
 	}
 	t.Renamed, t.Skipped = renamed, int(skipped.Load())
 	return t, lost.err(t, err)

@@ -60,7 +60,7 @@ func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir strin
 func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir string) error {
 	var mu sync.Mutex
 	wanted := map[string]seenFile{}
-	t, err := walkLaidOut(ctx, f.client, from, &s.selection, f.bar, func(_ context.Context, file seenFile, local string) error {
+	t, err := walkLaidOut(ctx, f.client, from, &s.selection, lookalikes{}, f.bar, func(_ context.Context, file seenFile, local string) error {
 		mu.Lock()
 		defer mu.Unlock()
 		wanted[local] = file

@@ -54,6 +54,8 @@ type seenFile struct {
 	client.Address
 	// listed is set if it is one of a folder. A branch or a transaction cannot be pinned, so what is read must be what one listing showed.
 	listed *client.File
+	// lookalikes are the local paths of earlier files that a file system might take for this one's.
+	lookalikes []string
 }
 
 func (f seenFile) stat(ctx context.Context, c *client.Client) (client.Stat, error) {
@@ -73,11 +75,12 @@ func replacedMeanwhile(file client.Address) error {
 func walk(ctx context.Context, c *client.Client, folder client.Address, bar *progress,
 	visit func(ctx context.Context, file seenFile) error,
 ) (tally, error) {
-	return walkLaidOut(ctx, c, folder, &selection{}, bar, func(ctx context.Context, file seenFile, _ string) error { return visit(ctx, file) })
+	return walkLaidOut(ctx, c, folder, &selection{}, nil, bar, func(ctx context.Context, file seenFile, _ string) error { return visit(ctx, file) })
 }
 
 // walkLaidOut also tells each visit the path, within the folder, that the file can have on this machine. It leaves out what is not chosen.
-func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, bar *progress,
+// `saved` is nil unless the files are to be saved.
+func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, saved lookalikes, bar *progress,
 	visit func(ctx context.Context, file seenFile, local string) error,
 ) (tally, error) {
 	t := tally{Transaction: transactionOf(ctx, c, folder)}
@@ -87,9 +90,12 @@ func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, c
 	group.SetLimit(1 + parallelFiles)
 	unplaced := map[string]*client.File{}
 	files := layout{place: func(path, local string) {
-		file := seenFile{folder.Pin(t.Version).WithPath(path), unplaced[path]}
+		file := seenFile{Address: folder.Pin(t.Version).WithPath(path), listed: unplaced[path]}
 		delete(unplaced, path)
-		run := func(ctx context.Context) error { return visit(ctx, file, strings.TrimPrefix(local, folder.Path)) }
+		if local = strings.TrimPrefix(local, folder.Path); saved != nil {
+			file.lookalikes = saved.add(local)
+		}
+		run := func(ctx context.Context) error { return visit(ctx, file, local) }
 		if comesLast(local) {
 			last = append(last, run)
 		} else {

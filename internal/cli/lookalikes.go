@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+// Some file systems take IMG.tif and img.tif for one name, or the two forms of é, and each has its own rules, which may
+// differ from folder to folder. So names that any might confuse are only suspects, and the folder itself is asked.
+
+// lookalikes holds the paths of one download, by what is left of them without case and form.
+type lookalikes map[string][]string
+
+// add returns the earlier paths that a file system might take for this one.
+func (l lookalikes) add(local string) (earlier []string) {
+	parts := strings.Split(local, "/")
+	for i, part := range parts {
+		part = norm.NFKD.String(cases.Fold().String(strings.ToUpper(norm.NFKD.String(part))))
+		// HFS+ and ext4 pass over invisible characters, and FAT drops final dots and spaces.
+		parts[i] = strings.TrimRight(strings.Map(dropInvisible, part), ". ")
+	}
+	key := strings.Join(parts, "\x00")
+	earlier = slices.Clip(l[key])
+	l[key] = append(l[key], local)
+	return earlier
+}
+
+func dropInvisible(r rune) rune {
+	if unicode.In(r, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) {
+		return -1
+	}
+	return r
+}
+
+// checkApart keeps a file from replacing an earlier one of the same download.
+func (f fetcher) checkApart(local string, earlier []string) error {
+	for _, other := range earlier {
+		same, err := f.isSamePlace(other, local)
+		if err != nil {
+			return err
+		}
+		if same {
+			return invalid("%+q and %+q are one file in %s, whose file system does not tell such names apart, so the second was not saved; "+
+				"download to another file system, or get it by itself under another name", other, local, f.root.Name())
+		}
+	}
+	return nil
+}
+
+// isSamePlace is given two lookalikes, which have as many parts.
+func (f fetcher) isSamePlace(a, b string) (same bool, err error) {
+	ours, theirs := strings.Split(a, "/"), strings.Split(b, "/")
+	for i := range ours {
+		if ours[i] == theirs[i] {
+			continue
+		}
+		if same, err = f.isSameName(path.Join(".", path.Join(ours[:i]...)), ours[i], theirs[i]); !same {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// isSameName makes an empty file that is spelt like one name, and looks for it as the other. Only the parts that differ
+// are used, so that a long name leaves room for the prefix.
+func (f fetcher) isSameName(folder, a, b string) (bool, error) {
+	root, err := enter(f.root, folder)
+	if err != nil {
+		return false, err
+	}
+	defer root.Close()
+	x, y, prefix, suffix := []rune(a), []rune(b), partialPrefix+rand.Text()[:8], ""
+	for len(x) > 0 && len(y) > 0 && x[0] == y[0] {
+		x, y = x[1:], y[1:]
+	}
+	for len(x) > 0 && len(y) > 0 && x[len(x)-1] == y[len(y)-1] {
+		x, y, suffix = x[:len(x)-1], y[:len(y)-1], partialSuffix
+	}
+	made, sought := prefix+string(x)+suffix, prefix+string(y)+suffix
+	if f.spell != nil {
+		made, sought = f.spell(made), f.spell(sought)
+	}
+	probe, err := root.OpenFile(made, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = errors.Join(probe.Close(), root.Remove(made)) }() // At worst an empty file stays.
+	if _, err = root.Lstat(sought); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
