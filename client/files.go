@@ -103,7 +103,8 @@ type Page struct {
 	Next []byte
 }
 
-// List returns one page of the paths that start with the address's path.
+// List returns one page of the paths that start with the address's path, which may be none. To list what an address
+// names, as `varve ls` does, Resolve it first.
 func (c *Client) List(ctx context.Context, prefix Address, options ListOptions) (Page, error) {
 	if err := prefix.check(names.CheckPrefix); err != nil {
 		return Page{}, err

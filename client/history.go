@@ -36,9 +36,33 @@ type LogOptions struct {
 	Limit int
 }
 
-// Log yields, newest first from the address's version, the commits that changed a file, or anything in a
-// folder (which ends in "/"), or with an empty path all commits. An error ends it.
+// Log yields, newest first from the address's version, the commits that changed a file, or anything in a folder, or with an
+// empty path all commits. A folder needs its final "/" only if a file has had its name. A path that has no retained commit, and
+// does not exist, is NotFound. An error ends it.
 func (c *Client) Log(ctx context.Context, of Address, options LogOptions) iter.Seq2[LogEntry, error] {
+	return func(yield func(LogEntry, error) bool) {
+		ctx, meanings := WithSameNamespaces(ctx), []Address{of}
+		if of.mayBeFolder() {
+			meanings = append(meanings, of.WithPath(of.Path+"/"))
+		}
+		for _, meaning := range meanings {
+			found := false
+			for entry, err := range c.log(ctx, meaning, options) {
+				if found = true; !yield(entry, err) {
+					return
+				}
+			}
+			if found {
+				return
+			}
+		}
+		if err := c.checkExists(ctx, of); err != nil {
+			yield(LogEntry{}, err)
+		}
+	}
+}
+
+func (c *Client) log(ctx context.Context, of Address, options LogOptions) iter.Seq2[LogEntry, error] {
 	return func(yield func(LogEntry, error) bool) {
 		if err := of.check(names.CheckPrefix); err != nil {
 			yield(LogEntry{}, err)
@@ -46,7 +70,7 @@ func (c *Client) Log(ctx context.Context, of Address, options LogOptions) iter.S
 		}
 		limit := min(cmp.Or(max(options.Limit, 0), maxLogPage), maxLogPage)
 		in := &varvepb.LogRequest{Namespace: of.Namespace, Ref: of.Ref, Path: of.Path, Limit: uint32(limit)}
-		for ctx, yielded := WithSameNamespaces(ctx), 0; ; {
+		for yielded := 0; ; {
 			var out varvepb.LogResponse
 			if err := c.query(ctx, c.near(of.Namespace), "Log", in, &out); err != nil {
 				yield(LogEntry{}, err)
@@ -82,7 +106,9 @@ type Difference struct {
 // DiffOptions say what to compare. A ref may be empty for the newest version, a snapshot or a transaction.
 type DiffOptions struct {
 	FromRef, ToRef string
-	// Prefix keeps to the paths that start with it.
+	// Path keeps to the file and the folder of that name, as an address does. If neither version has either, the diff is NotFound.
+	Path string
+	// Prefix, instead, keeps to the paths that start with it: "run1" takes in "run10/".
 	Prefix string
 	// Limit bounds a page: at most 10,000, and 0 means 1,000.
 	Limit int
@@ -98,31 +124,49 @@ type DiffPage struct {
 // DiffPages yields a whole diff, all of it between the two versions of its first page. An error ends it.
 func (c *Client) DiffPages(ctx context.Context, namespace string, options DiffOptions) iter.Seq2[DiffPage, error] {
 	return func(yield func(DiffPage, error) bool) {
-		from, to := Address{namespace, options.FromRef, options.Prefix}, Address{namespace, options.ToRef, options.Prefix}
+		if options.Path != "" && options.Prefix != "" {
+			yield(DiffPage{}, invalid("a diff takes a path or a prefix, and not both"))
+			return
+		}
+		prefix := cmp.Or(options.Path, options.Prefix)
+		from, to := Address{namespace, options.FromRef, prefix}, Address{namespace, options.ToRef, prefix}
 		if err := cmp.Or(from.check(names.CheckPrefix), to.check(names.CheckPrefix)); err != nil {
 			yield(DiffPage{}, err)
 			return
 		}
-		in := &varvepb.DiffRequest{Namespace: namespace, Prefix: options.Prefix, Limit: uint32(options.Limit)}
-		for ctx := WithSameNamespaces(ctx); ; {
+		in := &varvepb.DiffRequest{Namespace: namespace, Prefix: prefix, Limit: uint32(options.Limit)}
+		for ctx, found := WithSameNamespaces(ctx), false; ; {
 			in.FromRef, in.ToRef = from.Ref, to.Ref
 			var out varvepb.DiffResponse
 			if err := c.query(ctx, c.near(namespace), "Diff", in, &out); err != nil {
 				yield(DiffPage{}, err)
 				return
 			}
-			page := DiffPage{Differences: make([]Difference, len(out.Differences)), FromVersion: out.FromVersion, ToVersion: out.ToVersion}
-			for i, d := range out.Differences {
-				page.Differences[i] = Difference{
-					Path: d.Path, Kind: d.Kind, SizeBefore: int64(d.SizeBefore), SizeAfter: int64(d.SizeAfter), SameBytes: d.SameBytes,
+			page := decodeDiff(&out, Address{Path: options.Path})
+			from, to, in.From = from.Pin(out.FromVersion), to.Pin(out.ToVersion), out.Next
+			if found = found || len(page.Differences) > 0; !found && len(out.Next) == 0 && options.Path != "" {
+				if err := c.checkExists(ctx, to, from); err != nil {
+					yield(DiffPage{}, err)
+					return
 				}
 			}
 			if !yield(page, nil) || len(out.Next) == 0 {
 				return
 			}
-			from, to, in.From = from.Pin(out.FromVersion), to.Pin(out.ToVersion), out.Next
 		}
 	}
+}
+
+func decodeDiff(in *varvepb.DiffResponse, within Address) DiffPage {
+	page := DiffPage{Differences: make([]Difference, 0, len(in.Differences)), FromVersion: in.FromVersion, ToVersion: in.ToVersion}
+	for _, d := range in.Differences {
+		if within.covers(d.Path) {
+			page.Differences = append(page.Differences, Difference{
+				Path: d.Path, Kind: d.Kind, SizeBefore: int64(d.SizeBefore), SizeAfter: int64(d.SizeAfter), SameBytes: d.SameBytes,
+			})
+		}
+	}
+	return page
 }
 
 // Diff is DiffPages, a difference at a time.

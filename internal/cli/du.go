@@ -50,7 +50,7 @@ func (a *app) duCommand() *cobra.Command {
 func measure(ctx context.Context, c *client.Client, address client.Address) (usageReport, error) {
 	address, release := hold(ctx, c, address)
 	defer release()
-	address, err := resolve(ctx, c, address)
+	address, err := c.Resolve(ctx, address)
 	r := usageReport{usage: usage{Path: address.Path}, Folders: []usage{}}
 	if err != nil {
 		return r, err

@@ -126,8 +126,8 @@ func TestWrongBytesReachNoFileAndEveryFileThatFailsIsNamed(t *testing.T) {
 	}
 }
 
-func TestAListingOfNothingIsAnEmptyList(t *testing.T) {
-	if status, output := run(t, "ls", "varve://tiles/nothing", "--json", "--endpoint", hostileGateway(t)); status != 0 || output != "[]\n" {
+func TestAListingOfAnEmptyNamespaceIsAnEmptyList(t *testing.T) {
+	if status, output := run(t, "ls", "varve://tiles", "--json", "--endpoint", hostileGateway(t)); status != 0 || output != "[]\n" {
 		t.Errorf("ls gave exit %d and %q", status, output)
 	}
 }

@@ -3,13 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 func (a *app) logCommand() *cobra.Command {
@@ -24,10 +22,6 @@ func (a *app) logCommand() *cobra.Command {
 				return invalid("-n cannot be negative")
 			}
 			entries, err := readLog(ctx, c, of, options)
-			// A path that was never a file may be a folder whose slash was left out.
-			if err == nil && len(entries) == 0 && !isFolder(of.Path) && len(of.Path) < names.MaxPathBytes {
-				entries, err = readLog(ctx, c, asFolder(of), options)
-			}
 			if err != nil {
 				return err
 			}
@@ -106,14 +100,12 @@ func readDiff(ctx context.Context, c *client.Client, from, to client.Address) ([
 	defer releaseFrom()
 	to, releaseTo := hold(ctx, c, to)
 	defer releaseTo()
-	differences, folder := []client.Difference{}, asFolder(from).Path
-	for d, err := range c.Diff(ctx, from.Namespace, client.DiffOptions{FromRef: from.Ref, ToRef: to.Ref, Prefix: from.Path, Limit: pageFiles}) {
+	differences := []client.Difference{}
+	for d, err := range c.Diff(ctx, from.Namespace, client.DiffOptions{FromRef: from.Ref, ToRef: to.Ref, Path: from.Path, Limit: pageFiles}) {
 		if err != nil {
 			return nil, err
 		}
-		if d.Path == from.Path || strings.HasPrefix(d.Path, folder) {
-			differences = append(differences, d)
-		}
+		differences = append(differences, d)
 	}
 	return differences, nil
 }

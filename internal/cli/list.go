@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 func (a *app) lsCommand() *cobra.Command {
@@ -33,7 +34,7 @@ func (a *app) lsCommand() *cobra.Command {
 				}
 			})
 		})
-	command.Long = "List the folder that ADDRESS names, or else the file, or else every path that starts with it."
+	command.Long = "List the folder that ADDRESS names, or else the file, or else every path that starts with it. If there is none, it is not_found."
 	command.Flags().BoolVarP(&recursive, "recursive", "r", false, "list every file, instead of folders")
 	return command
 }
@@ -42,7 +43,7 @@ func (a *app) lsCommand() *cobra.Command {
 func list(ctx context.Context, c *client.Client, address client.Address, recursive bool) ([]client.File, error) {
 	address, release := hold(ctx, c, address)
 	defer release()
-	address, err := resolve(ctx, c, address)
+	address, err := c.Resolve(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -54,6 +55,9 @@ func list(ctx context.Context, c *client.Client, address client.Address, recursi
 		if files = append(files, file); file.Path == address.Path {
 			break // It sorts before all other paths that start with it.
 		}
+	}
+	if len(files) == 0 && address.Path != "" {
+		return nil, errs.New(errs.NotFound, "there is nothing at %s", address)
 	}
 	return files, nil
 }

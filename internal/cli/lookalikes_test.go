@@ -25,7 +25,7 @@ func TestTwoNamesThatLandOnOneLocalFileAreAnError(t *testing.T) {
 		"exact":      {func(name string) string { return name }, nil},
 		"caseless":   {strings.ToLower, []string{"a" + long, "dir/a", "img.tif"}},
 		"normalized": {norm.NFC.String, []string{"\u00e9"}},
-		"dotless":    {func(name string) string { return strings.TrimRight(name, ".") }, []string{"end."}},
+		"dotless":    {func(name string) string { return strings.TrimRight(name, ".") }, []string{"end"}},
 	} {
 		dir, from := t.TempDir(), client.Address{Namespace: "tiles"}
 		var want []string
@@ -48,7 +48,7 @@ func TestTwoNamesThatLandOnOneLocalFileAreAnError(t *testing.T) {
 				t.Errorf("a file system that is %s gave %v, for %q", name, err, refused)
 			}
 		}
-		if got := contents(t, dir); !slices.Equal(got, want) {
+		if got := contents(t, dir); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 			t.Errorf("a file system that is %s holds %q", name, got)
 		}
 	}

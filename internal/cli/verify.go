@@ -26,7 +26,7 @@ func (a *app) verifyCommand() *cobra.Command {
 			}
 			address, release := hold(ctx, c, address)
 			defer release()
-			found, err := resolve(ctx, c, address)
+			found, err := c.Resolve(ctx, address)
 			if err != nil {
 				return err
 			}

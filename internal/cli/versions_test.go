@@ -86,7 +86,7 @@ func TestLogDiffAndRollbackAgreeOnWhatHappened(t *testing.T) {
 	s.put("d/a", "22")
 	s.put("dd", "3")
 	s.want(0, "rm", "varve://tiles/d/b")
-	for address, want := range map[string][]uint64{"": {4, 3, 2, 1}, "@v2": {2, 1}, "/d": {4, 2, 1}, "/d/b": {4, 1}, "/never": nil} {
+	for address, want := range map[string][]uint64{"": {4, 3, 2, 1}, "@v2": {2, 1}, "/d": {4, 2, 1}, "/d/b": {4, 1}} {
 		var got []uint64
 		for _, entry := range result[[]client.LogEntry](s, "log", "varve://tiles"+address) {
 			if got = append(got, entry.Version); entry.Version == 1 && (entry.Author != "ada" || entry.Message != "first" || entry.Time.IsZero()) {

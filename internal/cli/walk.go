@@ -144,29 +144,12 @@ func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, c
 	return t, nil
 }
 
-// resolve says what an address without a final slash stands for: the folder of that name if it holds
-// anything, and else the address as it is. The answer is pinned to the version that it is true of.
-func resolve(ctx context.Context, c *client.Client, address client.Address) (client.Address, error) {
-	if isFolder(address.Path) || len(address.Path) == names.MaxPathBytes {
-		return address, nil
-	}
-	for page, err := range c.Pages(ctx, asFolder(address), client.ListOptions{Recursive: true, Limit: 1}) {
-		if err != nil {
-			return address, err
-		}
-		if address = address.Pin(page.At); len(page.Files) > 0 {
-			return asFolder(address), nil
-		}
-	}
-	return address, nil
-}
-
 // suggestRecursive explains an error that comes of taking a folder for a file.
 func suggestRecursive(ctx context.Context, c *client.Client, file client.Address, err error) error {
 	if !errs.Is(err, errs.NotFound) || isFolder(file.Path) {
 		return err
 	}
-	if found, _ := resolve(ctx, c, file); isFolder(found.Path) {
+	if found, _ := c.Resolve(ctx, file); isFolder(found.Path) {
 		return errs.New(errs.NotFound, "%s is a folder, not a file: use -r to act on all that is in it", file)
 	}
 	return err
