@@ -64,7 +64,7 @@ func TestACopyWhoseSourceHasGoneOwnsUpToItsKey(t *testing.T) {
 	s.want(0, "ns", "create", "other")
 	s.want(0, "cp", "varve://tiles/a", "varve://other/a")
 	for source, removal := range map[string][]string{
-		"tiles@staged": {"snapshot", "rm", "tiles", "staged"},
+		"tiles@staged": {"snapshot", "rm", "tiles", "staged", "--yes"},
 		"tiles@work":   {"branch", "rm", "varve://tiles@work"},
 		"other":        {"ns", "rm", "other", "--yes"},
 	} {

@@ -68,7 +68,7 @@ func TestARetryAfterALostReplyDoesNothingToWhatHasComeSince(t *testing.T) {
 
 	s.losingReply("CreateSnapshot", "snapshot create varve://tiles cited", "mv varve://tiles/g varve://tiles/h")
 	s.holds("varve://tiles@cited/", "g=3")
-	s.losingReply("DeleteSnapshot", "snapshot rm tiles cited")
+	s.losingReply("DeleteSnapshot", "snapshot rm tiles cited --yes")
 	s.losingReply("UpdateNamespace", "ns set tiles --keep-versions 0", "ns set tiles --keep-versions 1000 --yes")
 	if kept := *result[client.Namespace](s, "ns", "show", "tiles").Settings.KeepVersions; kept != 1000 {
 		t.Errorf("it keeps %d versions", kept)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -105,4 +106,16 @@ func TestALinkIsNotMadeOfTheFileThatHasReplacedItOnABranch(t *testing.T) {
 	}
 	must(t, write("target", attributes{kind: kindLink}))
 	s.before("Stat", 2, func() error { return write("plain text", attributes{}) }).want(3, "get", "-r", "varve://tiles@b/", t.TempDir())
+}
+
+func TestASnapshotIsNotRemovedUnasked(t *testing.T) {
+	s := newShell(t)
+	s.put("a", "cited")
+	s.want(0, "snapshot", "create", "varve://tiles", "paper")
+	if message := errorIn(t, s.want(2, "snapshot", "rm", "tiles", "paper", "--json")).Message; !strings.Contains(message, "--yes") {
+		t.Errorf("the refusal is %q", message)
+	}
+	s.holds("varve://tiles@paper/", "a=cited")
+	s.want(0, "snapshot", "rm", "tiles", "paper", "--yes")
+	s.want(4, "ls", "varve://tiles@paper")
 }

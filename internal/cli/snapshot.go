@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -12,7 +13,7 @@ func (a *app) snapshotCommand() *cobra.Command {
 	return parent("snapshot", "Give versions names that can be cited",
 		a.writing("create varve://NS[@REF] NAME", "Name a version for ever; the name is never used again", 2, a.createSnapshot),
 		a.reading("ls NS", "List a namespace's snapshots", 1, inNamespace(a.listSnapshots)),
-		a.writing("rm NS NAME", "Delete a snapshot; its name stays taken", 2, inNamespace(a.removeSnapshot)),
+		a.addYes(a.writing("rm NS NAME", "Delete a snapshot for good; its name stays taken", 2, inNamespace(a.removeSnapshot))),
 		a.citeCommand(),
 	)
 }
@@ -45,6 +46,12 @@ func (a *app) listSnapshots(ctx context.Context, c *client.Client, args []string
 }
 
 func (a *app) removeSnapshot(ctx context.Context, c *client.Client, args []string) error {
+	if !a.yes {
+		cited := client.Address{Namespace: args[0], Ref: args[1]}
+		if err := a.confirm(ctx, fmt.Sprintf("this ends %s for good: citations of it stop working, the name can never be given again, and its version may expire", cited)); err != nil {
+			return err
+		}
+	}
 	if err := c.DeleteSnapshot(ctx, args[0], args[1]); err != nil {
 		return err
 	}

@@ -117,7 +117,7 @@ func noNameIsBothABranchsAndASnapshots(t *testing.T, s shell) {
 	s.run("branch", "rm", "~@paper").Fails(t, client.Invalid)
 	s.run("branch", "create", "~", "v7").Fails(t, client.Invalid)
 	s.run("branch", "create", "~", "work").Fails(t, client.Conflict)
-	s.run("snapshot", "rm", s.namespace, "paper").OK(t)
+	s.run("snapshot", "rm", s.namespace, "paper", "--yes").OK(t)
 	s.run("ns", "rm", s.namespace, "--yes").Fails(t, client.Conflict)
 	s.run("branch", "rm", "~@work").OK(t)
 	s.run("branch", "create", "~", "paper").Fails(t, client.Conflict)

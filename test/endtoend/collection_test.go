@@ -134,7 +134,7 @@ func TestNsRmIsRefusedWhileAnythingIsHeldAndThenReturnsTheDiskSpace(t *testing.T
 	scene.Snapshot(t, s.C, "tiles", "paper")
 	s.Varve("ns", "rm", "tiles", "--yes").Fails(t, client.Conflict)
 	scene.Put(t, s.C, "tiles/unsealed", []byte("a refusal seals nothing"))
-	s.Varve("snapshot", "rm", "tiles", "paper").OK(t)
+	s.Varve("snapshot", "rm", "tiles", "paper", "--yes").OK(t)
 	late := s.Withhold("publish/tiles", scene.PublishBody{}.File("late", scene.Content("late", 2*mib)).Commit())
 
 	// This store hears of the deletion only after the namespace's group is gone.

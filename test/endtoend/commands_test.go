@@ -181,7 +181,7 @@ func snapshotsNeverChange(t *testing.T, s shell) {
 	s.wantText("one", "~@paper-2027/a")
 
 	// A citation may come to mean nothing, but never other bytes.
-	s.run("snapshot", "rm", s.namespace, "draft").OK(t)
+	s.run("snapshot", "rm", s.namespace, "draft", "--yes").OK(t)
 	s.run("cat", "~@draft/a").Fails(t, client.NotFound)
 	s.run("snapshot", "create", "~", "draft").Fails(t, client.Conflict)
 	var left []object
@@ -189,7 +189,7 @@ func snapshotsNeverChange(t *testing.T, s shell) {
 		t.Fatalf("the snapshots are %v", left)
 	}
 	wantFields(t, left[0], object{"name": "paper-2027", "version": 1})
-	s.run("snapshot", "rm", s.namespace, "paper-2027").OK(t)
+	s.run("snapshot", "rm", s.namespace, "paper-2027", "--yes").OK(t)
 	s.run("ns", "rm", s.namespace, "--yes").OK(t)
 	s.run("ns", "create", s.namespace).Fails(t, client.Conflict)
 }
