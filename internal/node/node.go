@@ -217,7 +217,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		n.onClose(func() error { door.Close(); return nil })
 		running.gateway = door
 		fleet := admin.New(parts.Net, parts.Maps, parts.Meta, n.DownAfter)
-		running.api, running.s3 = api.New(door, fleet, running.guard, n.Log), s3.New(door, running.guard, running.member, n.Log)
+		running.api, running.s3 = api.New(door, fleet, running.guard, n.Log), s3.New(door, running.guard, running.member, n.hosts(), n.Log)
 		running.console = console.New(running.api, running.guard)
 		running.clusterMetrics = newClusterMetrics(fleet)
 	}

@@ -59,6 +59,9 @@ func (c *Config) secure() (err error) {
 	}
 	identity := c.authority.Identity(c.hosts()...)
 	c.port, c.Dial = identity.Port(operator), identity.Dial(c.Dial)
+	if operator != nil {
+		c.Hosts = slices.Concat(c.Hosts, operator.Names())
+	}
 	c.Listener = c.secured(c.Listener)
 	if _, err := c.FS.Stat(path); err != nil {
 		c.writeAuthority(c.authority.PEM())

@@ -5,6 +5,7 @@ import (
 	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
@@ -17,7 +18,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -27,7 +27,7 @@ func TestARequestGetsWhatItAsksForOrAnError(t *testing.T) {
 		"expired": aListingEndsWithItsVersion, "older": olderListingsAreOfOneVersion, "odd-keys": noListingShowsAnotherKey,
 		"blank": noEmptyConditionIsDropped, "framed": chunksAreNotStoredWithTheirLines, "churning": aRetainedVersionIsFoundWhileOthersExpire,
 		"prefixed": anOldSignatureOpensNoListing, "forged": anOldSignatureOpensNoOtherObject, "typed": aSignedHeaderCannotBeOverridden,
-		"swallowed": anOldSignatureKeepsItsResponseHeaders,
+		"swallowed": anOldSignatureSetsNoResponseHeader,
 		"succeeded": noListingGoesOnInASuccessor, "summed": noChecksumIsDropped, "unmeasured": aPutWithoutALengthEmptiesNothing,
 	})
 }
@@ -213,29 +213,25 @@ func anOldSignatureOpensNoOtherObject(u user, _ *harness.Cluster) {
 	}
 }
 
-// The signer wants a page to be shown as text. Whoever holds the URL makes that parameter the end of the one before.
-func anOldSignatureKeepsItsResponseHeaders(u user, _ *harness.Cluster) {
+// A site presigns a download, and its visitor has chosen the file's name. Each of these queries has the text that was signed.
+func anOldSignatureSetsNoResponseHeader(u user, _ *harness.Cluster) {
+	const disposition = "response-content-disposition"
 	u.ok("PUT /swallowed/page", []byte("<p>"), "Content-Type", "text/html")
-	query := u.oldSignature(inAnHour(), "/swallowed/page?response-content-disposition=inline; filename=a&response-content-type=text/plain")
-	query.Set("response-content-disposition", "inline; filename=a&response-content-type=text/plain")
-	if a := u.follow("/swallowed/page", query); a.status != http.StatusForbidden {
-		u.t.Errorf("got %v, as %s", a, a.header.Get("Content-Type"))
+	for _, brought := range []string{"response-content-language=xx", "response-content-type=text/plain", "response-content-security-policy=none", "versionId=v1"} {
+		name, value, _ := strings.Cut(brought, "=")
+		for _, parameters := range []url.Values{{disposition: {"filename=a&" + brought}}, {disposition: {"filename=a"}, name: {value}}} {
+			query := u.oldSignature(inAnHour(), "/swallowed/page?"+disposition+"=filename=a&"+brought)
+			maps.Copy(query, parameters)
+			if a := u.follow("/swallowed/page", query); a.status != http.StatusForbidden || !strings.Contains(a.text("Message"), "version 4") {
+				u.t.Errorf("%v gets %v", parameters, a)
+			}
+		}
 	}
-	query.Set("response-content-disposition", "inline; filename=a")
-	query.Set("response-content-type", "text/plain")
-	if a := u.follow("/swallowed/page", query); a.status != http.StatusOK || a.header.Get("Content-Type") != "text/plain" {
-		u.t.Errorf("the URL as it was made gets %v", a)
-	}
-	// A file name can bring a parameter, since the signed text is then that of a URL which was made with both. None lifts the sandbox.
-	query = u.oldSignature(inAnHour(), "/swallowed/page?response-content-disposition=inline; filename="+"a&response-content-language=xx")
-	query.Set("response-content-disposition", "inline; filename=a")
-	query.Set("response-content-language", "xx")
-	knownbug.Expect(u.t, "header-in-a-file-name", u.follow("/swallowed/page", query).header.Get("Content-Language") == "xx", "a file name sets a header of the reply")
-	query = u.oldSignature(inAnHour(), "/swallowed/page?response-content-disposition=inline; filename=a&response-content-security-policy=none")
-	query.Set("response-content-disposition", "inline; filename=a")
-	query.Set("response-content-security-policy", "none")
-	if a := u.follow("/swallowed/page", query); a.status != http.StatusNotImplemented {
-		u.t.Errorf("a policy of its own gets %v", a)
+	// Nor can the version be swallowed by the one other parameter that a read has signed.
+	query := u.oldSignature(inAnHour(), "/swallowed/page?partNumber=1&versionId=v1")
+	query.Set("partNumber", "1&versionId=v1")
+	if a := u.follow("/swallowed/page", query); a.status/100 != 4 {
+		u.t.Errorf("a part's number with a version in it gets %v", a)
 	}
 }
 

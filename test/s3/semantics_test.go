@@ -181,7 +181,7 @@ func foldersCanBeMarked(u user, c *harness.Cluster) {
 
 func whatIsNotSupportedIsRefused(u user, c *harness.Cluster) {
 	for _, line := range []string{
-		"PUT /a?acl", "GET /a?acl", "PUT /a?tagging", "PUT /a?retention", "PUT /a?legal-hold", "POST /a?restore", "POST /a?select", "DELETE /a?tagging",
+		"PUT /a?acl", "PUT ?acl", "PUT /a?tagging", "PUT /a?retention", "PUT /a?legal-hold", "POST /a?restore", "POST /a?select", "DELETE /a?tagging",
 		"PUT ?policy", "PUT ?lifecycle", "PUT ?cors", "PUT ?encryption", "GET ?website", "DELETE ?policy", "POST ", "OPTIONS /a", "PATCH /a",
 	} {
 		u.want("NotImplemented", strings.Replace(line, " ", " /unsupported", 1), nil)

@@ -30,6 +30,9 @@ func LoadOperatorCertificate(certFile, keyFile string, log *slog.Logger) (*Opera
 	return &OperatorCertificate{certFile: certFile, keyFile: keyFile, log: log, current: &pair, readAt: time.Now()}, nil
 }
 
+// Names are those that it is made out to.
+func (o *OperatorCertificate) Names() []string { return o.get().Leaf.DNSNames }
+
 // get keeps the old pair while the files are half renewed.
 func (o *OperatorCertificate) get() *tls.Certificate {
 	o.mu.Lock()

@@ -168,6 +168,14 @@ func (c Caller) Sees(namespace string) bool {
 	return c.Has(Read, namespace) || m.Public(namespace) && !m.Key(c.accessKey).GetRevoked()
 }
 
+// Knows reports whether this node has heard of a namespace, and the caller sees it.
+func (c Caller) Knows(namespace string) bool {
+	return c.guard.maps.Map().Namespace(namespace) != nil && c.Sees(namespace)
+}
+
+// Public reports whether a namespace is read without a key.
+func (g *Guard) Public(namespace string) bool { return g.maps.Map().Public(namespace) }
+
 // May returns nil if the caller has a right in a namespace. A refusal is the same whether or not that exists.
 // A door asks before it takes a body, and again at the end of a long one.
 func (c Caller) May(ctx context.Context, right Right, namespace string) error {

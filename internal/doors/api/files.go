@@ -90,7 +90,7 @@ func (d *door) openFile(r *http.Request, caller access.Caller, a gateway.Address
 		return download, false, err
 	}
 	if same := r.Header.Get("If-Range"); same == "" || strings.Trim(same, `"`) == download.File.Etag {
-		return download, true, nil
+		return download, download.File.Size > 0 || a.Range.Offset > 0, nil // An empty file's head and tail are all of it.
 	}
 	download.Close()
 	a.Range = gateway.Range{Length: math.MaxUint64}

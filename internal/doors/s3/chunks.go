@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"errors"
 	"io"
 
@@ -21,6 +22,9 @@ type chunks struct {
 	// A signed body must end by its last chunk. The decoder would also take the end of its input for that, and then leave the
 	// chunk before unchecked.
 	signed bool
+	// left is how many of the object's bytes are still to come. The end of a signed body, once they have, is in tail.
+	left int64
+	tail io.Reader
 }
 
 type chunkDecoder interface {
@@ -48,7 +52,7 @@ func (r *request) decodeChunks(encoded io.Reader) (*chunks, int64, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	c.decoder = decoder.(chunkDecoder)
+	c.decoder, c.left = decoder.(chunkDecoder), size
 	return c, size, nil
 }
 
@@ -56,7 +60,7 @@ func (c *chunks) supply(buffer []byte) (int, error) {
 	if c.allowed <= 0 {
 		return 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}
-	n, err := c.encoded.Read(buffer)
+	n, err := c.readEncoded(buffer)
 	switch c.allowed -= n; {
 	case !c.signed || !errors.Is(err, io.EOF):
 		return n, err
@@ -64,6 +68,24 @@ func (c *chunks) supply(buffer []byte) (int, error) {
 		return n, nil
 	}
 	return 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
+}
+
+// readEncoded gives the decoder a signed body's trailer with the line ends that it knows; minio-go puts a line feed before them.
+// To tell the trailer from the object's bytes, it never reads more at a time than is left of those.
+func (c *chunks) readEncoded(buffer []byte) (int, error) {
+	switch {
+	case !c.signed:
+		return c.encoded.Read(buffer)
+	case c.left > 0:
+		return c.encoded.Read(buffer[:min(int64(len(buffer)), c.left)])
+	case c.tail == nil:
+		tail, err := io.ReadAll(io.LimitReader(c.encoded, framingBytes))
+		if err != nil {
+			return 0, err
+		}
+		c.tail = bytes.NewReader(bytes.ReplaceAll(tail, []byte("\n\r\nx-amz-"), []byte("\r\nx-amz-")))
+	}
+	return c.tail.Read(buffer)
 }
 
 func (c *chunks) Read(buffer []byte) (n int, err error) {
@@ -74,5 +96,9 @@ func (c *chunks) Read(buffer []byte) (n int, err error) {
 		}
 	}()
 	c.allowed = 2*len(buffer) + framingBytes
-	return c.decoder.Read(buffer)
+	for n == 0 && err == nil && len(buffer) > 0 {
+		n, err = c.decoder.Read(buffer)
+	}
+	c.left -= int64(n)
+	return n, err
 }

@@ -26,7 +26,7 @@ func (r *request) checkConditions(op *operation) error {
 		switch {
 		case !r.obeys(op, name):
 			return notImplemented("the header %.80q here", name)
-		case len(values) > 1 || strings.Trim(values[0], `" `) == "":
+		case len(values) > 1 || values[0] == "": // Two quotes are an ETag, which nothing has.
 			return invalidArgument("%s must be given once, and not be empty", name)
 		case strings.HasSuffix(name, "-Since") && parseDate(values[0]) == nil:
 			return invalidArgument("%s is not a date", name)

@@ -36,7 +36,7 @@ type source struct {
 // findSource also sees that the caller may read it, and that it meets the request's conditions on it.
 func (r *request) findSource(detail pb.Detail) (*source, error) {
 	escaped, versionID, versioned := strings.Cut(r.Header.Get(headerCopySource), "?versionId=")
-	path, err := url.PathUnescape(escaped)
+	path, err := url.QueryUnescape(escaped) // To S3 a plus is a space.
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	s := &source{location: locate(bucket, key), versionID: versionID}
 	switch {

@@ -81,7 +81,8 @@ func (r *request) getObject() error {
 	return reply.send()
 }
 
-// openRange ignores a Range that it cannot read, or whose If-Range fails, as HTTP says to. The reply then shows that it is the whole.
+// openRange ignores a Range that it cannot read, or whose If-Range fails, as HTTP says to, and any of an empty object.
+// The reply then shows that it is the whole.
 func (o *objectReply) openRange(open opener) (err error) {
 	a, asked := o.address(pb.Detail_DETAIL_OBJECT), o.Header.Get("Range")
 	if a.Range, err = gateway.ParseRange(asked); err == nil && asked != "" {
@@ -89,7 +90,7 @@ func (o *objectReply) openRange(open opener) (err error) {
 			return err
 		}
 		since := o.Header.Get("If-Range")
-		if o.partial = since == "" || since == quoted(o.download.Object().Etag); o.partial {
+		if o.partial = o.download.File.Size > 0 && (since == "" || since == quoted(o.download.Object().Etag)); o.partial {
 			return nil
 		}
 		o.download.Close()

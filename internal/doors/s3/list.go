@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -24,7 +23,7 @@ import (
 type listing struct {
 	prefix, delimiter string
 	limit             int32
-	encoding          types.EncodingType
+	spelling
 
 	entries []*pb.Listed
 	folders []types.CommonPrefix
@@ -33,20 +32,12 @@ type listing struct {
 }
 
 func (r *request) newListing(limit utils.LimiterType) (l *listing, err error) {
-	l = &listing{prefix: r.query.Get("prefix"), delimiter: r.query.Get("delimiter"), encoding: types.EncodingType(r.query.Get("encoding-type"))}
-	if l.encoding != "" && l.encoding != types.EncodingTypeUrl {
-		return nil, invalidArgument("the only encoding-type is url")
+	l = &listing{prefix: r.query.Get("prefix"), delimiter: r.query.Get("delimiter")}
+	if l.spelling, err = r.askedSpelling(); err != nil {
+		return nil, err
 	}
 	l.limit, err = utils.ParseMaxLimiter(r.query.Get(string(limit)), limit)
 	return l, err
-}
-
-// encode spares a key from XML, which cannot hold every character.
-func (l *listing) encode(key string) string {
-	if l.encoding == "" {
-		return key
-	}
-	return strings.ReplaceAll(strings.ReplaceAll(url.QueryEscape(key), "+", "%20"), "%2F", "/")
 }
 
 // fill reads pages of one version until it has as many entries as were asked for. If that version expires, the listing ends: to go on
@@ -70,8 +61,8 @@ func (r *request) fill(l *listing, from *pb.Listing, versions bool) error {
 			return err
 		}
 		for _, entry := range page.Entries {
-			if l.encoding == "" && strings.ContainsFunc(entry.File.Path, outsideXML) {
-				return invalidArgument("XML cannot hold the key %.200q; list it with encoding-type=url", entry.File.Path)
+			if err := l.check(entry.File.Path); err != nil {
+				return err
 			}
 			l.add(entry)
 		}
@@ -90,11 +81,6 @@ func (r *request) errListingExpired(from *pb.Listing) error {
 		return errs.New(errs.Unavailable, "the version expired while it was being listed; nothing was applied")
 	}
 	return refusal(http.StatusGone, "ListingExpired", "the listing began at version %d, which has expired; begin it again, or list a snapshot", from.At)
-}
-
-// outsideXML reports whether the encoder would put another character in this one's place.
-func outsideXML(c rune) bool {
-	return c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xfffe || c == 0xffff
 }
 
 func (l *listing) add(entry *pb.Listed) {
@@ -172,9 +158,8 @@ func (r *request) listObjects() error {
 	if err := r.fill(l, r.followMarker(marker), false); err != nil {
 		return err
 	}
-	// Clients do not decode this listing's prefix.
 	return r.reply(s3response.ListObjectsResult{
-		Name: &r.bucket, Prefix: &l.prefix, Delimiter: optional(l.encode(l.delimiter)), MaxKeys: &l.limit, EncodingType: l.encoding,
+		Name: &r.bucket, Prefix: new(l.encode(l.prefix)), Delimiter: optional(l.encode(l.delimiter)), MaxKeys: &l.limit, EncodingType: l.encoding,
 		Marker: new(l.encode(marker)), NextMarker: r.next(l), IsTruncated: &l.last.More, Contents: l.objects(r.owner()), CommonPrefixes: l.folders,
 	})
 }

@@ -129,13 +129,14 @@ func (r *request) abortUpload() (err error) {
 	return r.noContent(r.explainUpload(err))
 }
 
-func (r *request) uploadOwner() s3response.Owner {
+func (r *request) namedOwner() s3response.Owner {
 	return s3response.Owner{ID: r.namespace, DisplayName: r.namespace}
 }
 
 func (r *request) listParts() error {
 	parts, err := newPartsPage(r.query.Get("part-number-marker"), r.query.Get("max-parts"))
-	if err != nil {
+	spelled, spellingErr := r.askedSpelling()
+	if err = cmp.Or(err, spellingErr); err != nil {
 		return err
 	}
 	page, err := r.readUpload(&pb.ListParts{After: partPath(min(parts.PartNumberMarker, maxParts)), Limit: uint32(parts.MaxParts)})
@@ -153,10 +154,13 @@ func (r *request) listParts() error {
 	return r.reply(struct {
 		XMLName                             xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListPartsResult"`
 		Bucket, Key, UploadId, StorageClass string
-		ChecksumAlgorithm                   string `xml:",omitempty"`
+		ChecksumAlgorithm, EncodingType     string `xml:",omitempty"`
 		Initiator, Owner                    s3response.Owner
 		partsPage
-	}{xml.Name{}, r.bucket, r.key, r.uploadID(), storageClass, page.Upload.Object.GetChecksumAlgorithm(), r.uploadOwner(), r.uploadOwner(), parts})
+	}{
+		xml.Name{}, r.bucket, spelled.encode(r.key), r.uploadID(), storageClass,
+		page.Upload.Object.GetChecksumAlgorithm(), string(spelled.encoding), r.namedOwner(), r.namedOwner(), parts,
+	})
 }
 
 // listUploads counts uploads towards its limit, whether or not a delimiter rolls them up.
@@ -179,11 +183,14 @@ func (r *request) listUploads() error {
 	}
 	lastFolder := namespace.RollUp(list.After, l.prefix, l.delimiter)
 	for _, entry := range page.Entries {
+		if err := l.check(entry.File.Path); err != nil {
+			return err
+		}
 		result.NextKeyMarker, result.NextUploadIDMarker = l.encode(entry.File.Path), entry.Object.Upload
 		if folder := namespace.RollUp(entry.File.Path, l.prefix, l.delimiter); folder == "" {
 			result.Uploads = append(result.Uploads, s3response.Upload{
 				Key: result.NextKeyMarker, UploadID: entry.Object.Upload, Initiated: time.UnixMilli(entry.File.ModifiedUnixMs), StorageClass: storageClass,
-				Initiator: s3response.Initiator(r.uploadOwner()), Owner: r.uploadOwner(), ChecksumAlgorithm: types.ChecksumAlgorithm(entry.Object.ChecksumAlgorithm),
+				Initiator: s3response.Initiator(r.namedOwner()), Owner: r.namedOwner(), ChecksumAlgorithm: types.ChecksumAlgorithm(entry.Object.ChecksumAlgorithm),
 			})
 		} else if folder != lastFolder {
 			result.CommonPrefixes, lastFolder = append(result.CommonPrefixes, s3response.CommonPrefix{Prefix: l.encode(folder)}), folder

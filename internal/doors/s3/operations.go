@@ -56,6 +56,7 @@ func operations() []operation {
 		{get, bucket, "versions", listing("max-keys", "key-marker", "version-id-marker"), access.Read, (*request).listVersions},
 		{get, bucket, "uploads", listing("max-uploads", "key-marker", "upload-id-marker"), access.Write, (*request).listUploads},
 		{get, bucket, "location", nil, access.Read, (*request).getLocation},
+		{get, bucket, "acl", nil, access.Read, (*request).getBucketACL},
 		{get, bucket, "versioning", nil, access.Read, (*request).getVersioning},
 		{get, bucket, "", listing("max-keys", "marker"), access.Read, (*request).listObjects},
 		{head, bucket, "", nil, access.Read, (*request).headBucket},
@@ -66,6 +67,7 @@ func operations() []operation {
 
 		{get, object, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, access.Write, (*request).listParts},
 		{get, object, "attributes", []string{"versionId"}, access.Read, (*request).getAttributes},
+		{get, object, "acl", []string{"versionId"}, access.Read, (*request).getObjectACL},
 		{get, object, "tagging", []string{"versionId"}, access.Read, (*request).getTagging},
 		{get, object, "", reading, access.Read, (*request).getObject},
 		{head, object, "", reading, access.Read, (*request).getObject},

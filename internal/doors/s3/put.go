@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -147,24 +146,24 @@ func errRace() error {
 // now, before any bytes are taken, and becomes the condition that the object is still that one. A change that has that condition
 // of its own keeps it.
 func (r *request) addConditions(change *pb.Change, own bool) error {
-	match, noneMatch := utils.ParsePreconditionMatchHeaders(r.view)
+	match, noneMatch := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
 	switch {
-	case match == nil && noneMatch == nil:
+	case match == "" && noneMatch == "":
 		return nil
-	case match == nil && *noneMatch == "*" && !own:
+	case match == "" && noneMatch == "*" && !own:
 		change.Change.IfVersion = new(uint64(0))
 		return nil
 	}
 	d, err := r.gateway.Peek(r.ctx, r.address(pb.Detail_DETAIL_OBJECT))
 	switch {
-	case noSuchKey(err) && match == nil && !own:
+	case noSuchKey(err) && match == "" && !own:
 		change.Change.IfVersion = new(uint64(0))
 		return nil
 	case err != nil:
 		return err
-	case match != nil && !matches(*match, d):
+	case match != "" && !matches(match, d):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
-	case noneMatch != nil && matchesWeakly(*noneMatch, d):
+	case noneMatch != "" && matchesWeakly(noneMatch, d):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
 	}
 	if !own {

@@ -39,7 +39,9 @@ type door struct {
 	gateway *gateway.Gateway
 	guard   *access.Guard
 	clocks  Clocks
-	log     *slog.Logger
+	// hosts are the node's own names, in lower case.
+	hosts []string
+	log   *slog.Logger
 	// app serves nothing. It makes the views through which the library reads a request.
 	app        *fiber.App
 	operations []operation
@@ -51,14 +53,18 @@ type door struct {
 	replies     *patient.Replies
 }
 
-// New returns the handler of S3's requests, which name their bucket in the path.
-func New(g *gateway.Gateway, guard *access.Guard, clocks Clocks, log *slog.Logger) http.Handler {
-	return &door{
+// New returns the handler of S3's requests, which name their bucket in the path. Hosts are the node's own names.
+func New(g *gateway.Gateway, guard *access.Guard, clocks Clocks, hosts []string, log *slog.Logger) http.Handler {
+	d := &door{
 		gateway: g, guard: guard, clocks: clocks, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(),
 		xmlBytes: admission.NewShares("documents", xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce), replies: patient.NewReplies(),
 		// Its sizes are rounded up, and some of it is kept for small buffers. With this much, whoever has a share never waits.
 		xmlBuffers: block.NewBuffers(xmlBytesHeld * 3 / 2),
 	}
+	for _, host := range hosts {
+		d.hosts = append(d.hosts, strings.ToLower(host))
+	}
+	return d
 }
 
 // Signed reports whether a request is signed in one of S3's ways, and so is meant for this door whatever its path.
@@ -134,10 +140,14 @@ func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 }
 
 func (r *request) serve() (err error) {
-	if r.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+	// To S3 a semicolon is part of a name.
+	if r.query, err = url.ParseQuery(strings.ReplaceAll(r.URL.RawQuery, ";", "%3B")); err != nil {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	if err := r.authenticate(); err != nil {
+		return err
+	}
+	if err := r.checkHost(); err != nil {
 		return err
 	}
 	r.keepTo(0) // Version IDs depend on which namespace is found.

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -24,20 +25,13 @@ func (r *request) checkOldPresignature() (accessKey string, err error) {
 	}
 	// The query may spell one header in several ways, so the headers are checked as they will be used.
 	r.unpackQuery()
-	// Values are signed unescaped, so one could swallow the version that follows it, and open the newest in its place.
-	// Or it could swallow a header of the reply, such as a type that the signer has set in place of the object's own.
+	// Values are signed unescaped, so a file's name in one of these could bring another parameter, or swallow one.
 	for name := range r.query {
-		if value := r.query.Get(name); signedByVersion2(name) && (strings.Contains(value, "&versionId=") || strings.Contains(value, "&"+overridePrefix)) {
-			return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
+		if strings.HasPrefix(name, overridePrefix) {
+			return "", errNeedsVersion4(fmt.Sprintf("the parameter %.80q", name))
 		}
 	}
-	// Or it could give up its end as a version, and open an older one. No signature tells that from a URL that was made with both.
-	for name := range r.query {
-		if strings.HasPrefix(name, overridePrefix) && r.query.Has("versionId") {
-			return "", errOldVersionID()
-		}
-	}
-	// Likewise a header from the query could swallow the lines that follow it, up to some that a file's name has brought.
+	// A header from the query could swallow the lines that follow it, up to some that a file's name has brought.
 	for _, values := range r.Header {
 		if slices.ContainsFunc(values, func(value string) bool { return strings.Contains(value, "\n") }) {
 			return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
@@ -49,18 +43,14 @@ func (r *request) checkOldPresignature() (accessKey string, err error) {
 		return "", s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 	}
 	// Nothing shows whether the URL was made with a prefix, which its holder has then left out.
-	if r.Method == http.MethodGet && r.key == "" && !r.query.Has("location") && !r.query.Has("versioning") {
-		return "", errOldListing()
+	if r.Method == http.MethodGet && r.key == "" && !r.query.Has("location") && !r.query.Has("versioning") && !r.query.Has("acl") {
+		return "", errNeedsVersion4("a listing's parameters")
 	}
 	return accessKey, r.checkExpiry(expires)
 }
 
-func errOldListing() error {
-	return refusal(http.StatusForbidden, "AccessDenied", `signature version 2 does not cover a listing's parameters; presign it with signature_version="s3v4"`)
-}
-
-func errOldVersionID() error {
-	return refusal(http.StatusForbidden, "AccessDenied", `signature version 2 does not tell a version ID from the end of a response header; presign it with signature_version="s3v4"`)
+func errNeedsVersion4(what string) error {
+	return refusal(http.StatusForbidden, "AccessDenied", `signature version 2 does not protect %s; presign the URL by version 4 (signature_version="s3v4")`, what)
 }
 
 func (r *request) oldStringToSign(expires string) string {
@@ -88,8 +78,8 @@ func (r *request) oldStringToSign(expires string) string {
 
 func signedByVersion2(parameter string) bool {
 	switch parameter {
-	case "delete", "location", "partNumber", "tagging", "uploadId", "uploads", "versionId", "versioning", "versions":
+	case "acl", "delete", "location", "partNumber", "tagging", "uploadId", "uploads", "versionId", "versioning", "versions":
 		return true
 	}
-	return strings.HasPrefix(parameter, overridePrefix)
+	return false
 }

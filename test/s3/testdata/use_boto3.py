@@ -98,9 +98,10 @@ def presigned_urls():
         where = {"Bucket": bucket, "Key": f"shared/{version} ü+x"}
         put = sign("put_object", {**where, "ContentType": "text/plain"})
         assert fetch(put, method="PUT", data=b"hello", headers={"Content-Type": "text/plain"}) == b""
-        get = sign("get_object", {**where, "ResponseContentType": "text/csv"})
+        get, typed = sign("get_object", where), sign("get_object", {**where, "ResponseContentType": "text/csv"})
         assert fetch(get) == b"hello"
-        assert fetch(get, method="DELETE") == fetch(get.replace("shared", "sharee")) == fetch(get.replace("csv", "html")) == 403
+        assert fetch(typed) == (b"hello" if version == "s3v4" else 403)
+        assert fetch(get, method="DELETE") == fetch(get.replace("shared", "sharee")) == fetch(typed.replace("csv", "html")) == 403
         assert fetch(sign("get_object", where, ExpiresIn=-5)) in (400, 403)
 
 
@@ -114,7 +115,7 @@ def presigned_urls_open_nothing_else():
     named = {**report, "VersionId": shared, "ResponseContentDisposition": "attachment; filename=R&D"}
     assert fetch(boto3.client("s3", config=Config(signature_version="s3v4")).generate_presigned_url("get_object", named)) == b"shared"
     assert fetch(sign("get_object", {**report, "VersionId": shared})) == b"shared"
-    assert fetch(sign("get_object", {**report, "ResponseContentDisposition": "attachment; filename=R&D"})) == b"private"
+    assert fetch(sign("get_object", {**report, "ResponseContentDisposition": "attachment; filename=R&D"})) == 403
     chosen = sign("get_object", {**report, "ResponseContentDisposition": f"attachment; filename=a&versionId={shared}"})
     assert fetch(chosen.replace("%26versionId%3D", "&versionId=")) == 403
     get = sign("get_object", named)

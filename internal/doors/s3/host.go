@@ -1,0 +1,26 @@
+package s3
+
+import (
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// checkHost refuses a request that has its bucket in the host's name, as SDKs put it unless they are told otherwise. Its key's
+// first folder would be taken for the bucket. A host that is none of the node's own has a bucket in it if it lies under one of
+// those, or begins with a namespace. Any other is a proxy's name.
+func (r *request) checkHost() error {
+	host := strings.ToLower(strings.TrimSuffix((&url.URL{Host: r.Host}).Hostname(), "."))
+	bucket, _, dotted := strings.Cut(host, ".")
+	if !dotted || net.ParseIP(host) != nil || slices.Contains(r.hosts, host) {
+		return nil
+	}
+	under := func(own string) bool { return strings.HasSuffix(host, "."+own) }
+	if l := locate(bucket, ""); !l.named() || !slices.ContainsFunc(r.hosts, under) && !r.caller.Knows(l.namespace) {
+		return nil
+	}
+	return refusal(http.StatusBadRequest, "InvalidRequest", "the bucket goes in the path, and not in the host's name: set the client to path style. "+
+		"If %.255s is a name of the gateway itself, start that with --tls-host and this name", host)
+}
