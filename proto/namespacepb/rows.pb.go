@@ -2099,6 +2099,9 @@ type Transaction struct {
 	// came by them, and `removals` its deletions and restores.
 	Fingerprint []byte `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Removals    []byte `protobuf:"bytes,13,opt,name=removals,proto3" json:"removals,omitempty"`
+	// For a long one: sums up the headers of the files that came through the S3 door, which the fingerprint leaves out.
+	// It is empty if the first file was written at level 0.
+	DoorHeaders []byte `protobuf:"bytes,699,opt,name=door_headers,json=doorHeaders,proto3" json:"door_headers,omitempty"`
 	// Recursive changes that are being turned into intents, a piece at a time.
 	Jobs []*Job `protobuf:"bytes,7,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// Why a spill cannot commit. It is kept for the commit, whose idempotency key comes first. For a branch, why a
@@ -2219,6 +2222,13 @@ func (x *Transaction) GetFingerprint() []byte {
 func (x *Transaction) GetRemovals() []byte {
 	if x != nil {
 		return x.Removals
+	}
+	return nil
+}
+
+func (x *Transaction) GetDoorHeaders() []byte {
+	if x != nil {
+		return x.DoorHeaders
 	}
 	return nil
 }
@@ -3158,7 +3168,9 @@ func (x *Outcomes) GetResults() [][]byte {
 type Key struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprint []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// As a Transaction's. It is empty if they were not summed up, and then any will do.
+	DoorHeaders []byte `protobuf:"bytes,699,opt,name=door_headers,json=doorHeaders,proto3" json:"door_headers,omitempty"`
+	Version     uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// For a call: the attempt that succeeded.
 	Attempt *Attempt `protobuf:"bytes,205,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The names of the last few branches whose merges were answered with this version.
@@ -3203,6 +3215,13 @@ func (*Key) Descriptor() ([]byte, []int) {
 func (x *Key) GetFingerprint() []byte {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *Key) GetDoorHeaders() []byte {
+	if x != nil {
+		return x.DoorHeaders
 	}
 	return nil
 }
@@ -3570,7 +3589,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
-	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\"\x97\t\n" +
+	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\"\xbb\t\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -3578,7 +3597,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06pinned\x18\x04 \x03(\x04R\x06pinned\x12\x18\n" +
 	"\aintents\x18\x05 \x01(\x04R\aintents\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\fR\vfingerprint\x12\x1a\n" +
-	"\bremovals\x18\r \x01(\fR\bremovals\x12(\n" +
+	"\bremovals\x18\r \x01(\fR\bremovals\x12\"\n" +
+	"\fdoor_headers\x18\xbb\x05 \x01(\fR\vdoorHeaders\x12(\n" +
 	"\x04jobs\x18\a \x03(\v2\x14.varve.namespace.JobR\x04jobs\x12)\n" +
 	"\afailure\x18\b \x01(\v2\x0f.varve.v1.ErrorR\afailure\x12/\n" +
 	"\x06commit\x18\t \x01(\v2\x17.varve.v1.CommitOptionsR\x06commit\x12\"\n" +
@@ -3679,9 +3699,10 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04used\x18\x1f \x01(\bR\x04used\"@\n" +
 	"\bOutcomes\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\fR\brequests\x12\x18\n" +
-	"\aresults\x18\x02 \x03(\fR\aresults\"\xc7\x01\n" +
+	"\aresults\x18\x02 \x03(\fR\aresults\"\xeb\x01\n" +
 	"\x03Key\x12 \n" +
-	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x18\n" +
+	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\"\n" +
+	"\fdoor_headers\x18\xbb\x05 \x01(\fR\vdoorHeaders\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x123\n" +
 	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12\x1b\n" +
 	"\bbranches\x18\xc9\x04 \x03(\tR\bbranches\x12\x17\n" +

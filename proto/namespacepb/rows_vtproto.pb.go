@@ -666,6 +666,11 @@ func (m *Transaction) CloneVT() *Transaction {
 		copy(tmpBytes, rhs)
 		r.Removals = tmpBytes
 	}
+	if rhs := m.DoorHeaders; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DoorHeaders = tmpBytes
+	}
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]*Job, len(rhs))
 		for k, v := range rhs {
@@ -971,6 +976,11 @@ func (m *Key) CloneVT() *Key {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Fingerprint = tmpBytes
+	}
+	if rhs := m.DoorHeaders; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DoorHeaders = tmpBytes
 	}
 	if rhs := m.Branches; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -2908,6 +2918,15 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DoorHeaders) > 0 {
+		i -= len(m.DoorHeaders)
+		copy(dAtA[i:], m.DoorHeaders)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DoorHeaders)))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xda
+	}
 	if m.WatchesCopies {
 		i--
 		if m.WatchesCopies {
@@ -4008,6 +4027,15 @@ func (m *Key) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DoorHeaders) > 0 {
+		i -= len(m.DoorHeaders)
+		copy(dAtA[i:], m.DoorHeaders)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DoorHeaders)))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xda
+	}
 	if len(m.Branches) > 0 {
 		for iNdEx := len(m.Branches) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Branches[iNdEx])
@@ -5073,6 +5101,10 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.WatchesCopies {
 		n += 3
 	}
+	l = len(m.DoorHeaders)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5396,6 +5428,10 @@ func (m *Key) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.DoorHeaders)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11028,6 +11064,40 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WatchesCopies = bool(v != 0)
+		case 699:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoorHeaders", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DoorHeaders = append(m.DoorHeaders[:0], dAtA[iNdEx:postIndex]...)
+			if m.DoorHeaders == nil {
+				m.DoorHeaders = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13006,6 +13076,40 @@ func (m *Key) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Branches = append(m.Branches, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 699:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DoorHeaders", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DoorHeaders = append(m.DoorHeaders[:0], dAtA[iNdEx:postIndex]...)
+			if m.DoorHeaders == nil {
+				m.DoorHeaders = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
