@@ -34,6 +34,7 @@ func layers() [][]string {
 		{"internal/storage/packs", "internal/storage/leases", "internal/fleet/membership", "internal/fleet/replicas", "internal/upkeep/audit"},
 		{"internal/metadata/meta"},
 		{"internal/metadata/namespace", "internal/metadata/cluster"},
+		{"internal/metadata/level/"},
 		{"internal/metadata/consensus"},
 		{"internal/metadata/consensus/raftlog"},
 		{"internal/storage/store"},
@@ -147,6 +148,7 @@ func TestImportsThatBreakTheOrderAreCaught(t *testing.T) {
 	for _, c := range [][2]string{
 		{"internal/storage/store", "internal/metadata/consensus"},
 		{"internal/metadata/namespace", "internal/metadata/cluster"},
+		{"internal/metadata/level/"},
 		{"client", "internal/base/block"},
 		{"client", "proto/clusterpb"},
 		{"lab/load", "internal/gateway"},
