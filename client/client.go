@@ -19,7 +19,6 @@ import (
 	"encoding/json"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,6 +26,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/textfile"
 )
 
 // Config says where a cluster is and how patient to be with it. Only Endpoints is needed.
@@ -77,7 +77,7 @@ type Config struct {
 // Its "ca_file" may be relative to its own folder.
 func LoadConfig(file string) (Config, error) {
 	var config Config
-	data, err := os.ReadFile(file)
+	data, err := textfile.Read(file)
 	if err != nil {
 		return config, errs.New(Invalid, "cannot read the config: %v", err)
 	}

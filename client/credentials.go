@@ -10,6 +10,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/textfile"
 )
 
 // handshakeTimeout only ends a handshake that its request has long given up on.
@@ -41,7 +43,7 @@ func (c Config) Secure(transport *http.Transport) error {
 	if c.CAFile == "" {
 		return nil
 	}
-	text, err := os.ReadFile(c.CAFile)
+	text, err := textfile.Read(c.CAFile)
 	if err != nil {
 		return invalid("cannot read the config's ca_file: %v", err)
 	}

@@ -14,8 +14,6 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
-	"github.com/tidewater-imaging/varve/internal/fleet/membership"
-	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
 // clientConfig is the config file, under the environment's key and the flags' endpoints.
@@ -79,17 +77,21 @@ Both follow from the token and the cluster's ID, for which the endpoints are ask
 	command.Flags().BoolVar(&systemCA, "system-ca", false, "the gateways have your own certificate (--tls-cert), which the system trusts")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		file := append(args, defaultConfigFile())[0]
-		authority, err := findAuthority(*tokenFile)
-		if err == nil && (authority == nil || len(a.endpoints) == 0 || file == "") {
+		token, err := tokenAt(command.Context(), *tokenFile, a.endpoints)
+		if err == nil && (token == "" || len(a.endpoints) == 0 || file == "") {
 			err = errors.New("the token, an --endpoint and a FILE are needed")
 		}
+		if err != nil {
+			return err
+		}
+		authority, err := trust.NewAuthority(token)
 		if err != nil {
 			return err
 		}
 		a.started = true
 		if accessKey == "" || accessKey == trust.FirstAccessKey {
 			if clusterID == "" {
-				if clusterID, err = askClusterID(command.Context(), authority, a.endpoints); err != nil {
+				if clusterID, err = askClusterID(command.Context(), token, a.endpoints); err != nil {
 					return err
 				}
 			}
@@ -119,12 +121,8 @@ Both follow from the token and the cluster's ID, for which the endpoints are ask
 }
 
 // askClusterID returns the one cluster that the endpoints are of. It asks as a node, since it has no key yet.
-func askClusterID(ctx context.Context, authority *trust.Authority, endpoints []string) (id string, err error) {
-	var addresses []string
-	for _, endpoint := range endpoints {
-		addresses = append(addresses, strings.TrimRight(strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://"), "/"))
-	}
-	for _, standing := range membership.NewGreeter(authority.Identity().Dial(nil)).GreetAll(ctx, addresses, &membershippb.Greeting{}) {
+func askClusterID(ctx context.Context, token trust.Token, endpoints []string) (id string, err error) {
+	for _, standing := range greet(ctx, token, endpoints) {
 		said := standing.GetClusterId()
 		if id = cmp.Or(id, said); said != "" && said != id {
 			return "", invalid("the endpoints are of two clusters, %s and %s; give --cluster-id", id, said)
@@ -169,13 +167,4 @@ func writePrivate(path string, text []byte) error {
 		return invalid("cannot write %s: %v", path, err)
 	}
 	return nil
-}
-
-// findAuthority returns nil if there is no token.
-func findAuthority(tokenFile string) (*trust.Authority, error) {
-	token, err := trust.FindToken(tokenFile)
-	if err != nil || token == "" {
-		return nil, err
-	}
-	return trust.NewAuthority(token)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -21,6 +22,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/cite"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/textfile"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -92,9 +94,13 @@ func (a *app) addOfflineCheck(command *cobra.Command) {
 }
 
 func (c *copyCheck) run(ctx context.Context, manifest, digest string) error {
-	text, err := unlessStopped(ctx, func() ([]byte, error) { return os.ReadFile(manifest) })
+	text, err := unlessStopped(ctx, func() ([]byte, error) { return textfile.Read(manifest) })
 	if err != nil {
 		return err
+	}
+	// The digest is of the manifest as Varve writes it, in which the last line ends as all others do.
+	if text = bytes.TrimRight(text, "\n"); len(text) > 0 {
+		text = append(text, '\n')
 	}
 	if c.Digest = fmt.Sprintf("%x", sha256.Sum256(text)); digest != "" && digest != c.Digest {
 		return errs.New(errs.Damaged, "the manifest's digest is sha256:%s, and not the one that was given", c.Digest)
@@ -193,6 +199,9 @@ func (c *copyCheck) checkFile(ctx context.Context, local string, blocks []client
 func parseManifestLine(line string) (path string, offset int64, block client.Block, err error) {
 	if _, err = fmt.Sscanf(line, "%s %d %d %s\n", &block.SHA256, &offset, &block.Size, &path); err == nil {
 		path, err = strconv.Unquote(`"` + strings.NewReplacer(`\0`, `\`, `"`, `\"`).Replace(path) + `"`)
+	}
+	if err == nil && (len(block.SHA256) != 2*sha256.Size || strings.Trim(block.SHA256, "0123456789abcdef") != "" || min(offset, block.Size) < 0) {
+		err = errors.New("its hash or its numbers are malformed")
 	}
 	return path, offset, block, err
 }

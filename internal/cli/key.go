@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/textfile"
 )
 
 func (a *app) keyCommand() *cobra.Command {
@@ -82,7 +83,7 @@ func (a *app) saveKey(file, clusterID string, key *client.Key) {
 	config.ClusterID = clusterID
 	var certificates []byte
 	if err == nil && config.CAFile != "" {
-		certificates, err = os.ReadFile(config.CAFile)
+		certificates, err = textfile.Read(config.CAFile)
 	}
 	if config.AccessKey, config.SecretKey = key.AccessKey, key.SecretKey; err == nil {
 		err = writeConfig(file, config, certificates)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/cli/dev"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -19,6 +20,7 @@ const oneCoreBeat = 12 * time.Millisecond
 
 func (a *app) serveCommand() *cobra.Command {
 	var config node.Config
+	var token trust.SavedToken
 	var level slog.Level
 	var processors uint16
 	var logJSON bool
@@ -35,7 +37,7 @@ func (a *app) serveCommand() *cobra.Command {
 			if config.Beat == 0 && min(runtime.GOMAXPROCS(0), runtime.NumCPU()) == 1 {
 				config.Beat = oneCoreBeat
 			}
-			return node.Run(command.Context(), config)
+			return runNode(command.Context(), config, token)
 		},
 	}
 	flags := command.Flags()
@@ -73,7 +75,7 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.Uint16Var(&processors, "processors", 0, "run on at most `N` cores at a time, for a node that shares its machine (default all)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
 	flags.Var(valueFlag("FORMAT", &logJSON, parseLogFormat), "log-format", "text or json, on standard error (default text)")
-	settleSecurity := addSecurityFlags(command, &config)
+	settleSecurity := addSecurityFlags(command, &config, &token)
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if err := applySettings(command.LocalNonPersistentFlags(), a.configFile); err != nil {
 			return err

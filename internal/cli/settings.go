@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/tidewater-imaging/varve/internal/base/textfile"
 )
 
 const settingsHelp = `Each flag of serve can also be a line of the YAML file that --config names, as in "repair-after: 30m", or a variable
@@ -49,7 +51,7 @@ func readSettings(file string) (map[string]string, error) {
 	if file == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"net"
 	"strings"
@@ -33,8 +34,8 @@ func addTokenFlag(command *cobra.Command) *string {
 	return command.Flags().String("token-file", "", "`FILE` with the cluster's token, from 'varve token' (default: the token in $"+trust.TokenVariable+")")
 }
 
-// addSecurityFlags returns what completes the config once the flags are parsed.
-func addSecurityFlags(command *cobra.Command, config *node.Config) (settle func() error) {
+// addSecurityFlags returns what reads the token once the flags are parsed.
+func addSecurityFlags(command *cobra.Command, config *node.Config, token *trust.SavedToken) (settle func() error) {
 	tokenFile, flags := addTokenFlag(command), command.Flags()
 	// With this, clients need no ca.pem; nothing was measured. It is off because the cluster's own authority needs no file
 	// and renews itself (journal 49), and lets a client tell a second cluster from its own (journal, bug-27). Give it where
@@ -51,8 +52,8 @@ func addSecurityFlags(command *cobra.Command, config *node.Config) (settle func(
 	// network, with data that may be lost.
 	insecure := flags.Bool("insecure", false, "run without a token on an address that is not loopback: whoever reaches the node may do anything")
 	return func() (err error) {
-		switch config.Token, err = trust.FindToken(*tokenFile); {
-		case err != nil || config.Token != "":
+		switch *token, err = trust.FindToken(*tokenFile); {
+		case err != nil || token.Text != "":
 			return err
 		case config.CertFile != "" || config.KeyFile != "":
 			return errors.New("TLS needs the cluster's token: give --token-file")
@@ -69,10 +70,14 @@ func isLoopback(address string) bool {
 }
 
 // configAsNode reaches a node as other nodes do. TLS lies beneath the client, which therefore speaks plain HTTP.
-func configAsNode(address, tokenFile string) (client.Config, error) {
-	authority, err := findAuthority(tokenFile)
+func configAsNode(ctx context.Context, address, tokenFile string) (client.Config, error) {
 	config := client.Config{Endpoints: []string{strings.TrimPrefix(address, "https://")}}
-	if authority != nil {
+	token, err := tokenAt(ctx, tokenFile, config.Endpoints)
+	if err != nil || token == "" {
+		return config, err
+	}
+	authority, err := trust.NewAuthority(token)
+	if err == nil {
 		config.Transport = authority.Identity().Transport()
 	}
 	return config, err

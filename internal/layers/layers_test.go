@@ -43,7 +43,7 @@ func layers() [][]string {
 		{"internal/metadata/tables"},
 		{"internal/metadata/tables/disktest"},
 		{"internal/base/admission", "internal/base/block", "internal/base/cite", "internal/base/names", "internal/base/trust"},
-		{"internal/base/errs", "internal/base/background", "internal/base/build", "internal/base/recycle", "internal/base/fuzztest", "internal/base/knownbug", "internal/base/trust/trusttest"},
+		{"internal/base/errs", "internal/base/background", "internal/base/build", "internal/base/recycle", "internal/base/textfile", "internal/base/fuzztest", "internal/base/knownbug", "internal/base/trust/trusttest"},
 		{"proto/"},
 	}
 }
@@ -53,8 +53,8 @@ func layers() [][]string {
 // Nor must the audit.
 func only() map[string][]string {
 	return map[string][]string{
-		"client": {"internal/base/errs", "internal/base/names", "proto/varvepb"},
-		"lab/":   {"client", "internal/base/errs", "internal/base/names", "internal/base/trust", "internal/cli/dev", "proto/"},
+		"client": {"internal/base/errs", "internal/base/names", "internal/base/textfile", "proto/varvepb"},
+		"lab/":   {"client", "internal/base/errs", "internal/base/names", "internal/base/textfile", "internal/base/trust", "internal/cli/dev", "proto/"},
 		"internal/upkeep/audit": {
 			"internal/metadata/cluster", "internal/metadata/consensus", "internal/storage/store", "internal/base/transport", "internal/metadata/tables", "internal/base/block", "internal/base/errs",
 			"internal/base/background", "proto/",

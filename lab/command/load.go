@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-imaging/varve/internal/base/textfile"
 	"github.com/tidewater-imaging/varve/lab/load"
 	"github.com/tidewater-imaging/varve/lab/report"
 	"github.com/tidewater-imaging/varve/lab/workload"
@@ -130,7 +131,7 @@ func (f *loadFlags) complete(file string) error {
 	if c.FindMax && len(c.Ladder) > 0 {
 		return errors.New("give either --find-max or --ladder")
 	}
-	data, err := os.ReadFile(file)
+	data, err := textfile.Read(file)
 	if err != nil {
 		return err
 	}

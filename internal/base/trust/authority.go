@@ -20,8 +20,6 @@ import (
 	"encoding/pem"
 	"io"
 	"math/big"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -57,22 +55,6 @@ func NewToken() Token {
 	random := make([]byte, minTokenBytes)
 	_, _ = rand.Read(random) // It never fails.
 	return Token(hex.EncodeToString(random))
-}
-
-// FindToken reads the token in a file or, if none is named, in the environment. There may then be none.
-func FindToken(file string) (Token, error) {
-	if file == "" {
-		return Token(strings.TrimSpace(os.Getenv(TokenVariable))), nil
-	}
-	text, err := os.ReadFile(file)
-	token := Token(strings.TrimSpace(string(text)))
-	switch {
-	case err != nil:
-		return "", errs.New(errs.Invalid, "cannot read the token: %v", err)
-	case token == "":
-		return "", errs.New(errs.Invalid, "%s holds no token; `varve token FILE` makes one", file)
-	}
-	return token, nil
 }
 
 // Authority is what every holder of one token has in common.

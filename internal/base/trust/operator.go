@@ -2,11 +2,13 @@ package trust
 
 import (
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/textfile"
 )
 
 const rereadEvery = 5 * time.Second
@@ -23,7 +25,7 @@ type OperatorCertificate struct {
 
 // LoadOperatorCertificate reads a chain and its key, in PEM.
 func LoadOperatorCertificate(certFile, keyFile string, log *slog.Logger) (*OperatorCertificate, error) {
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := loadPair(certFile, keyFile)
 	if err != nil {
 		return nil, errs.New(errs.Invalid, "cannot use the certificate for clients: %v", err)
 	}
@@ -39,11 +41,20 @@ func (o *OperatorCertificate) get() *tls.Certificate {
 	defer o.mu.Unlock()
 	if time.Since(o.readAt) >= rereadEvery {
 		o.readAt = time.Now()
-		if pair, err := tls.LoadX509KeyPair(o.certFile, o.keyFile); err != nil {
+		if pair, err := loadPair(o.certFile, o.keyFile); err != nil {
 			o.log.Warn("the certificate for clients cannot be read again, so the old one stays", "error", err)
 		} else {
 			o.current = &pair
 		}
 	}
 	return o.current
+}
+
+func loadPair(certFile, keyFile string) (tls.Certificate, error) {
+	chain, chainErr := textfile.Read(certFile)
+	key, keyErr := textfile.Read(keyFile)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(chain, key)
 }

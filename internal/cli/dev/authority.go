@@ -12,7 +12,7 @@ import (
 const (
 	// TokenFileName is the cluster's token, in its directory. A new cluster keeps one that it finds there.
 	TokenFileName = "token"
-	authorityFile = "ca.pem"
+	authorityFile = trust.AuthorityFile
 )
 
 // settleAuthority gives the directory a token if it has none.
@@ -27,7 +27,7 @@ func settleAuthority(dir string) (*trust.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return trust.NewAuthority(token)
+	return trust.NewAuthority(token.In(dir))
 }
 
 // writeAuthority gives the directory the certificate that clients need, which accepts no other cluster of the token.

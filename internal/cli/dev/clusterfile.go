@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"github.com/tidewater-imaging/varve/internal/base/textfile"
 )
 
 // ClusterFileName is the file in the cluster's directory that says that it is ready.
@@ -42,7 +44,7 @@ func ReadClusterFile(path string) (ClusterFile, error) {
 }
 
 func readJSON(path string, into any) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
