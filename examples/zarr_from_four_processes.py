@@ -4,6 +4,7 @@ import multiprocessing
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import fsspec
 import numpy
 import xarray
 
@@ -25,7 +26,7 @@ def write_days(url: str, worker: int) -> None:
 def look(client: varve.Client, url: str) -> str:
     # A store is many files. To read them all at one version, pin it.
     with client.pinned(url) as pinned:
-        if not any(client.ls(pinned)):
+        if not fsspec.filesystem("varve").exists(pinned):
             return "none"
         return "all" if xarray.open_zarr(pinned, consolidated=False).equals(cube()) else "a part"
 

@@ -1,6 +1,9 @@
 """Every operation, with every kind of key."""
 
+import json
+import ssl
 from dataclasses import replace
+from pathlib import Path
 
 import fsspec
 import pytest
@@ -111,5 +114,31 @@ def test_an_operation_is_allowed_to_just_those_who_may(client, caller, public, t
 
 
 def test_a_gateway_that_the_authority_does_not_vouch_for_is_told_nothing(client, ns):
-    with pytest.raises(varve.Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
-        varve.Client(replace(client.config, ca_file="", retry_budget=0.1)).namespace(ns)
+    with pytest.raises(varve.Invalid, match="not trusted.*ca_file"):  # It does not wait, since that would not help.
+        varve.Client(replace(client.config, ca_file="", retry_budget=1e9)).namespace(ns)
+
+
+def test_one_gateway_whose_certificate_does_not_fit_is_passed_over(client, ns, monkeypatch):
+    wrap, (misnamed, right) = ssl.SSLContext.wrap_socket, client.config.urls()[:2]
+
+    def wrap_misnamed(tls, plain, server_hostname):
+        return wrap(tls, plain, server_hostname="other" if misnamed.endswith(f":{plain.getpeername()[1]}") else server_hostname)
+
+    monkeypatch.setattr(ssl.SSLContext, "wrap_socket", wrap_misnamed)
+    monkeypatch.setattr("varve._gateways.chance.sample", lambda urls, _: urls)
+    assert varve.Client(replace(client.config, endpoints=[misnamed, right])).namespace(ns).name == ns
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"], ids=repr)
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_a_config_and_its_authority_are_read_however_they_were_saved(client, ns, tmp_path, encoding, newline):
+    config = json.dumps({**client.storage_options, "ca_file": "ca.pem"}, indent=1)
+    for name, text in {"config.json": config, "ca.pem": Path(client.config.ca_file).read_text() + "# Zürich\n"}.items():
+        (tmp_path / name).write_text(text, encoding, newline=newline)
+    assert varve.Client(tmp_path / "config.json").namespace(ns).name == ns
+
+
+def test_an_authority_s_file_that_is_empty_does_not_stand_for_the_system_s(client, tmp_path):
+    (tmp_path / "ca.pem").touch()
+    with pytest.raises(varve.Invalid, match="ca_file"):
+        varve.Client(replace(client.config, ca_file=str(tmp_path / "ca.pem")))

@@ -207,3 +207,12 @@ def test_the_attempts_at_a_write_to_a_branch_share_a_name_that_no_other_write_ha
     for _ in range(2):
         behind.put(f"{ns}@work/a", b"a")
     assert len(names[0]) == 16 and names[0] == names[1] != names[2]
+
+
+def test_a_removal_that_some_nodes_have_not_heard_of_is_pending(client, proxy, ns):
+    client.create_snapshot(ns, "paper")
+    proxy.next["DeleteSnapshot"].append(lose_reply)
+    proxy.always["DeleteSnapshot"] = refuse("unknown", unheard_by=["n3"])
+    with pytest.raises(varve.Pending) as pending:
+        varve.Client(replace(client.config, endpoints=[proxy.url], retry_budget=0.05)).delete_snapshot(ns, "paper")
+    assert pending.value.unheard_by == ("n3",)

@@ -193,7 +193,7 @@ def test_a_zarr_store_is_replaced_at_once_and_its_snapshot_stays(client, ns):
     client.create_snapshot(f"{ns}@v1", "paper")
     assert xarray.open_zarr(f"varve://{ns}@paper/2027/cube.zarr").equals(old)
     assert xarray.open_zarr(f"varve://{ns}/2027/cube.zarr").equals(new)
-    assert txn.version == 2 and not list(client.ls(f"{ns}/2027/cube.zarr/gone/"))
+    assert txn.version == 2 and not fsspec.filesystem("varve").exists(f"{ns}/2027/cube.zarr/gone")
 
 
 def test_a_url_may_count_back(client, ns):

@@ -31,7 +31,7 @@ def test_a_walk_that_is_refused_does_not_just_end(fs, ns, options, monkeypatch):
     fs.pipe(f"{ns}/folder/a", b"")
     assert list(fs.walk(f"{ns}/missing")) == []
     assert next(walk := fs.walk(ns, **options)) == (ns, ["folder"], [])
-    monkeypatch.setattr(fs.client, "ls", refuse)
+    monkeypatch.setattr(fs.client, "_list", refuse)
     with pytest.raises(varve.Denied):
         next(walk)
 
@@ -116,7 +116,7 @@ def test_a_walk_does_in_inner_folders_what_it_is_told_to_do_with_a_refusal(fs, n
     heard = []
     walks = [fs.walk(ns, on_error=on_error) for on_error in ("omit", heard.append)]
     assert [next(walk) for walk in walks] == [(ns, ["folder"], [])] * 2
-    monkeypatch.setattr(fs.client, "ls", refuse)
+    monkeypatch.setattr(fs.client, "_list", refuse)
     assert ([list(walk) for walk in walks], len(heard)) == ([[], []], 1)
 
 

@@ -84,7 +84,7 @@ def test_times_modes_and_links_come_back(client, ns, tmp_path):
     os.utime(up / "d/a", ns=(0, 1_811_808_000_250_000_000))
     for name, target in {"to-folder": "d", "dangling": "../nowhere"}.items():
         (up / name).symlink_to(target)
-    client.upload(up, ns)
+    client.upload(up, ns, keep_links=True)
     assert client.stat(f"{ns}/d/a").metadata == {"mtime": "1811808000.250000000"}
     assert client.stat(f"{ns}/dangling").metadata == {"mode": "120777"}
     for _ in range(2):

@@ -19,6 +19,7 @@ from .errors import (
     NoSuchFile,
     NotFound,
     Overloaded,
+    Pending,
     Unavailable,
     Unknown,
     VarveError,
@@ -30,8 +31,8 @@ from .transfers import Progress
 __all__ = [
     "ABSENT", "Address", "Branch", "Change", "Client", "Config", "Conflict", "Content", "Copy", "Damaged", "Delete", "Denied",
     "Difference", "File", "Full", "Invalid", "LogEntry", "Namespace", "NoSuchFile", "NotFound", "OnConflict", "Outcome",
-    "Overloaded", "Progress", "Put", "Restore", "Snapshot", "Transaction", "Unavailable", "Unknown", "Usage", "VarveError",
-    "transaction",
+    "Overloaded", "Pending", "Progress", "Put", "Restore", "Snapshot", "Transaction", "Unavailable", "Unknown",
+    "Usage", "VarveError", "transaction",
 ]  # fmt: skip
 
 

@@ -10,6 +10,7 @@ from functools import partial
 from itertools import accumulate
 from pathlib import Path
 
+from ._lookalikes import check_apart
 from ._session import Session
 from ._sources import CHUNK_BYTES
 from ._trees import apply_attributes, entered, is_link, is_partial, partial_name
@@ -45,6 +46,7 @@ class Wanted:
 
 
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
+    check_apart((file.address, file.local, file.top) for file in files)
     transfer = Transfer(session, sum(file.size for file in files), progress, workers)
     saver = _Saver(session, transfer.count)
     # One that is named like a partial file comes last, since the download of another would take it for its own.

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from .config import Config, is_endpoint
-from .errors import BY_CODE, NoSuchFile, NotFound, Unavailable, VarveError
+from .errors import BY_CODE, Invalid, NoSuchFile, NotFound, Pending, Unavailable, VarveError
 
 # Jobs seed the random module. Drawing from it would upset their sequence, and make them all retry in step.
 chance = random.SystemRandom()
@@ -32,6 +32,8 @@ class Failure(Exception):
     stale_request: bool = False
     in_progress: bool = False
     send_bytes: bool = False
+    #: Why the gateway's certificate was refused, if it was.
+    distrust: str = ""
 
     @staticmethod
     def silence(url: str, cause: object, doubt: bool = True) -> "Failure":
@@ -42,6 +44,9 @@ class Failure(Exception):
         kind = BY_CODE[fields["code"]]
         paths = {entry["path"]: int(entry["version"]) for entry in fields["paths"]}
         error = (NoSuchFile if kind is NotFound and paths else kind)(fields["message"])
+        if unheard_by := fields.get("unheard_by"):
+            error = Pending(fields["message"])
+            error.unheard_by = tuple(unheard_by)
         error.paths, error.head, error.retry_after = paths, int(fields["head"]), fields["retry_after_ms"] / 1000
         doubt = error.code == "unknown" and not fields["stale_request"]
         flags = fields["settled"], fields["stale_request"], fields["in_progress"], fields.get("send_bytes", False)
@@ -122,6 +127,7 @@ class Attempts:
         self._tried: list[str] = []
         self._url = ""
         self._stay = False
+        self._distrusted: set[str] = set()
         self._refusal: Failure | None = None
         self.progressed()
 
@@ -156,6 +162,12 @@ class Attempts:
 
     def wait(self, failure: Failure) -> None:
         """Sleeps until the next attempt is due. If there is no time for one, it raises the failure that tells most."""
+        if failure.distrust:
+            # One address may have become another cluster's. Once all are refused, waiting will not help.
+            self._distrusted.add(self._url)
+            if self._distrusted.issuperset(self._gateways.listed):
+                raise Failure(Invalid(failure.distrust))
+            self._refusal = self._refusal or failure
         if failure.in_progress:
             self._deadline = None
         if failure.answered:

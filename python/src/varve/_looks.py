@@ -36,13 +36,13 @@ class Looks:
         return self._found[at]
 
     def ls(self, folder: Address, recursive: bool) -> list[File]:
-        files = list(self._client.ls(folder, recursive=recursive))
+        files = list(self._client._list(folder, recursive=recursive))
         for file in files:
             self._compare(folder.with_path(file.path), file._stamp)
         self._listed.append((folder, recursive))
         listed = [(file.path, file._stamp) for file in files]
         self._holds[folder.host].append(
-            lambda: [(file.path, file._stamp) for file in self._client.ls(folder, recursive=recursive)] == listed
+            lambda: [(file.path, file._stamp) for file in self._client._list(folder, recursive=recursive)] == listed
         )
         return files
 

@@ -68,8 +68,9 @@ def revert(client: "Client", at: Address, message: str, author: str, key: str) -
 
 
 def _differences(client: "Client", at: Address, to_ref: str) -> dict[str, str]:
-    folder = at.as_folder().path
-    return {d.path: d.kind for d in client.diff(at, to_ref) if d.path == at.path or d.path.startswith(folder)}
+    with suppress(NoSuchFile):
+        return {difference.path: difference.kind for difference in client.diff(at, to_ref)}
+    return {}
 
 
 def _version(client: "Client", file: Address) -> int:

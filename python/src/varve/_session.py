@@ -12,7 +12,7 @@ from ._gateways import Attempts, Failure
 from ._same import Same
 from ._transport import Transport
 from .config import Config
-from .errors import Unavailable, Unknown
+from .errors import Pending, Unavailable, Unknown
 
 T = TypeVar("T")
 Message = dict[str, Any]
@@ -186,7 +186,7 @@ class Write:
         except Failure as failure:
             if failure.settled and not failure.doubt:
                 raise
-            raise _unknown(cause, self._advice) from None
+            raise _unknown(failure if isinstance(failure.error, Pending) else cause, self._advice) from None
 
     def _prepare_again(self, failure: Failure) -> None:
         if failure.stale_request:
@@ -204,4 +204,6 @@ class Write:
 
 
 def _unknown(cause: Failure, advice: str) -> Unknown:
+    if isinstance(cause.error, Pending):
+        return cause.error
     return Unknown(f"the request may or may not have been applied ({cause.error}); {advice}")

@@ -38,7 +38,7 @@ class Transport:
             )
         try:
             secure = any(url.startswith("https://") for url in self.gateways.listed)
-            self._tls = ssl.create_default_context(cafile=config.ca_file or None) if secure else None
+            self._tls = ssl.create_default_context(cadata=config._authorities() if config.ca_file else None) if secure else None
         except OSError as error:
             raise Invalid(f"cannot read the config's ca_file {config.ca_file}: {error}") from None
         weakref.finalize(self, _close_all, self._idle)
@@ -78,7 +78,17 @@ class Transport:
         try:
             return Connection(url, self._config, self._tls)
         except BROKEN as error:
-            raise Failure.silence(url, error, doubt=False) from None
+            failure = Failure.silence(url, error, doubt=False)
+            if isinstance(error, ssl.SSLCertVerificationError):
+                authority = self._config.ca_file or "the system's authorities"
+                failure.distrust = (
+                    f"the certificate of {url} is not trusted by {authority} ({error.verify_message}); set the config's ca_file, "
+                    "or VARVE_CA_FILE, to the cluster's authority, and use a name that the certificate has"
+                )
+        try:
+            raise failure
+        finally:
+            del failure
 
 
 def _close_all(idle: Mapping[str, deque[Connection]]) -> None:

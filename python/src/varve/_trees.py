@@ -13,17 +13,25 @@ from .changes import Put
 from .errors import Invalid
 
 _LINK, _EXECUTABLE = "120777", "100755"
+_MOST_LINKS = 40  # More are a loop, to Linux too.
 _PARTIAL = re.compile(r"\.varve-.*\.partial")
 _TIME = re.compile(r"(-?\d{1,10})(?:\.(\d*))?")
 
 
-def local_files(local: Path, path: str, follow_links: bool) -> list[Put]:
+def local_files(local: Path, path: str, follow_links: bool, keep_links: bool) -> list[Put]:
     """Returns a file, or a folder's files. If any cannot be stored it names them all, lest a dataset be published in part."""
+    if follow_links and keep_links:
+        raise Invalid("give follow_links or keep_links, and not both")
     puts, unusable = [], []
 
     def visit(entry: Path, path: str, follow: bool) -> None:
         try:
             status = entry.stat() if follow else entry.lstat()
+            if stat.S_ISLNK(status.st_mode) and not keep_links and _leads_out(entry, local):
+                raise OSError(
+                    f"it is a link to {os.readlink(entry)!r}, which leads out of the folder; give follow_links=True to publish "
+                    "the files that links point to, or keep_links=True to publish the links themselves"
+                )
             if not stat.S_ISDIR(status.st_mode):
                 puts.append(_put(entry, path, status, named=entry == local))
             elif entry != local and entry.is_symlink():
@@ -39,6 +47,31 @@ def local_files(local: Path, path: str, follow_links: bool) -> list[Put]:
     if unusable:
         raise Invalid("these cannot be published:" + "".join(unusable))
     return puts
+
+
+def _leads_out(link: Path, top: Path) -> bool:
+    """Follows it as the system would. One that comes back in by the folder's name would not do so in a copy."""
+    at, rest, links = list(link.parent.relative_to(top).parts), [link.name], 0
+    while rest and links <= _MOST_LINKS:
+        if (step := rest.pop(0)) == "..":
+            if not at:
+                return True
+            at.pop()
+        elif os.path.islink(here := top.joinpath(*at, step)):
+            if (target := here.readlink()).is_absolute():
+                return True
+            rest, links = [*target.parts, *rest], links + 1
+        else:
+            at.append(step)
+    return False
+
+
+def check_no_folder_left_out(paths: Collection[str]) -> None:
+    """fsspec publishes what a link to a file points to, but lists a link to a folder without what that holds."""
+    parents = {os.path.dirname(path) for path in paths}
+    for path in map(os.fspath, paths):
+        if path not in parents and os.path.islink(path) and os.path.isdir(path) and os.listdir(path):
+            raise Invalid(f"{path} is a link to a folder, whose files would be left out; put it by itself, or use Client.upload")
 
 
 def _put(entry: Path, path: str, status: os.stat_result, named: bool) -> Put:

@@ -7,6 +7,7 @@ import base64
 from collections.abc import Mapping
 from typing import Any
 
+from ._types import content_type_of
 from .changes import Change, Copy, Delete, Put, Restore
 from .errors import Invalid
 
@@ -17,7 +18,8 @@ def change_part(change: Change, size: int) -> bytes:
         case Put():
             metadata = b"".join(_bytes(2, _text(1, name) + _text(2, value)) for name, value in (change.metadata or {}).items())
             headers = b"".join(_bytes(601, _text(1, name) + _text(2, value)) for name, value in (change.s3_headers or {}).items())
-            fields += _bytes(3, _text(1, change.content_type) + metadata + _number(4, size) + headers)
+            content_type = content_type_of(change.path) if change.content_type is None else change.content_type
+            fields += _bytes(3, _text(1, content_type) + metadata + _number(4, size) + headers)
         case Delete():
             fields += _number(2, change.recursive) + _bytes(4, _number(1, change.missing_ok))
         case Copy():

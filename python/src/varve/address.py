@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from .errors import Invalid
 
 SCHEME = "varve://"
+MOST_PATH_BYTES = 1024
 
 # The gateway knows the exact rules. This keeps a name from changing the meaning of a URL.
 _HOST = re.compile(r"([a-z0-9-]+)(?:@([a-z0-9TZ.:+~_-]+))?")
@@ -69,6 +70,10 @@ class Address:
 
     def as_folder(self) -> "Address":
         return self if not self.path or self.path.endswith("/") else self.with_path(self.path + "/")
+
+    def covers(self, path: str) -> bool:
+        """Whether a path is its own, or lies in the folder of that name."""
+        return path == self.path or path.startswith(self.as_folder().path)
 
     def pin(self, version: int) -> "Address":
         """Stays at the version that was just read. A snapshot's name is kept, since it outlives its version's number."""

@@ -25,7 +25,8 @@ class Put:
     path: str
     content: Content = field(repr=False)
     _: KW_ONLY
-    content_type: str = ""
+    #: With None it goes by the path's extension, as in every client. "" means no type.
+    content_type: str | None = None
     metadata: Mapping[str, str] | None = None
     #: For a copy: those of the File that it was read from.
     s3_headers: Mapping[str, str] | None = None

@@ -20,7 +20,7 @@ from ._same import Same, pinning, same_for
 from ._session import Message, Session
 from ._sources import prepare
 from ._trees import is_link, lay_out, local_files
-from .address import Address
+from .address import MOST_PATH_BYTES, Address
 from .changes import Change, Content, Delete, Put
 from .config import Config
 from .errors import Conflict, Invalid, NoSuchFile, Unavailable, VarveError
@@ -105,7 +105,7 @@ class Client:
         address: Where,
         content: Content,
         *,
-        content_type: str = "",
+        content_type: str | None = None,
         metadata: Mapping[str, str] | None = None,
         if_version: int | None = None,
         message: str = "",
@@ -131,13 +131,16 @@ class Client:
         # follow_links publishes the bytes behind a link; nothing was measured. It is off so that a tree comes back as it was
         # (journal 67 and 85). Turn it on when readers will not have the links' targets.
         follow_links: bool = False,
+        # keep_links also publishes links that lead out of the folder. It is off because their text would pass for the files
+        # (journal 106). Turn it on when readers have the same targets.
+        keep_links: bool = False,
         workers: int = 4,
         progress: Progress | None = None,
     ) -> Outcome:
         """Publishes a local file, or the contents of a folder, as one commit. It keeps times, executable bits and links,
         and a repeat goes on where it stopped."""
         at = Address.parse(address)
-        puts = local_files(Path(local), at.path, follow_links)
+        puts = local_files(Path(local), at.path, follow_links, keep_links)
         return self.publish(at.with_path(""), puts, message=message, key=key, workers=workers, resume=True, progress=progress)
 
     def transaction(
@@ -226,9 +229,46 @@ class Client:
         return io.BufferedReader(Reader(self._session, Address.parse(address)))
 
     def ls(self, address: Where, *, recursive: bool = False, metadata: bool = False, page_size: int = 1000) -> Iterator[File]:
-        """Yields the paths that start with the address's, in byte order, and all from one version."""
-        at, start = Address.parse(address), ""
+        """Yields, in byte order and from one version, what the folder holds; or else the file; or else the paths that start
+        with the address's. If there is nothing, that is NoSuchFile."""
+        at, found = Address.parse(address), False
         same = self._same(at)
+        if at != at.as_folder():
+            at, is_folder = self._find_folder(at, same)
+            at = at.as_folder() if is_folder else at
+        for file in self._list(at, recursive, metadata, page_size, same):
+            found = True
+            yield file
+            if file.path == at.path:  # It sorts before all others that start with it.
+                return
+        if at.path and not found:
+            raise NoSuchFile(f"there is nothing at {Address.parse(address)}")
+
+    def _find_folder(self, at: Address, same: Same) -> tuple[Address, bool]:
+        """Says whether a folder of that name holds a file, and pins the address to the version of which that is true."""
+        start = ""
+        while len(at.as_folder().path.encode(errors="replace")) <= MOST_PATH_BYTES:
+            request = {"ref": at.ref, "prefix": at.as_folder().path, "recursive": True, "from": start, "limit": 1}
+            page = self._ask(at, "List", request, same)
+            at, start = at.pin(int(page["at"])), page["next"]
+            if page["files"] or not start:
+                return at, bool(page["files"])
+        return at, False
+
+    def _check_exists(self, addresses: Sequence[Address], same: Same) -> None:
+        """Keeps a mistyped path from passing for one that has not changed."""
+        for at in addresses:
+            if not at.path or self._find_folder(at, same)[1]:
+                return
+            if any(file.path == at.path for file in itertools.islice(self._list(at, True, page_size=1, same=same), 1)):
+                return
+        raise NoSuchFile(f"there is nothing at {addresses[0]}")
+
+    def _list(
+        self, at: Address, recursive: bool, metadata: bool = False, page_size: int = 1000, same: Same | None = None
+    ) -> Iterator[File]:
+        """Yields the paths that start with the address's."""
+        start, same = "", same or self._same(at)
         while True:
             request = {"ref": at.ref, "prefix": at.path, "recursive": recursive, "from": start, "limit": page_size}
             page = self._ask(at, "List", {**request, "metadata": metadata}, same)
@@ -298,7 +338,7 @@ class Client:
         if at != folder:
             with suppress(NoSuchFile):
                 return None, [self.stat(at)]
-        files = self.ls(folder, recursive=True, metadata=True)
+        files = self._list(folder, recursive=True, metadata=True)
         if (first := next(files, None)) is not None:
             return folder.path, itertools.chain([first], files)
         if at.path:
@@ -310,7 +350,8 @@ class Client:
         counts: Counter[str] = Counter()
         sizes: Counter[str] = Counter()
         with self.pinned(address) as pinned:
-            folder, files = self._files_at(Address.parse(pinned))
+            at, is_folder = self._find_folder(at := Address.parse(pinned), self._same(at))
+            folder, files = self._files_at(at.as_folder() if is_folder else at)
             for file in files:
                 inner = "" if folder is None else file.path[: file.path.find("/", len(folder)) + 1]
                 counts[inner] += 1
@@ -320,10 +361,22 @@ class Client:
     # History
 
     def log(self, address: Where) -> Iterator[LogEntry]:
-        """Yields, newest first, the commits that changed a file, a folder (which ends in "/") or the namespace."""
+        """Yields, newest first, the commits that changed a file, a folder or the namespace.
+
+        A folder needs its final "/" only if a file has had its name. What has no commit and does not exist is NoSuchFile.
+        """
         at = Address.parse(address)
-        page: Message = {"next": "0"}
         same = self._same(at)
+        for meaning in dict.fromkeys([at, at.as_folder()]):
+            entries = self._log(meaning, same)
+            if (first := next(entries, None)) is not None:
+                yield first
+                yield from entries
+                return
+        self._check_exists([at], same)
+
+    def _log(self, at: Address, same: Same) -> Iterator[LogEntry]:
+        page: Message = {"next": "0"}
         while True:
             page = self._ask(at, "Log", {"ref": at.ref, "path": at.path, "from": page["next"]}, same)
             yield from map(LogEntry._decode, page["entries"])
@@ -331,20 +384,25 @@ class Client:
                 return
 
     def diff(self, address: Where, to_ref: str | None = None) -> Iterator[Difference]:
-        """Yields what differs, under the address's path, from its version to another: by default the newest.
+        """Yields what differs, in the file or the folder at the address, from its version to another: by default the newest.
 
-        A branch or a transaction alone yields what it has changed.
+        A branch or a transaction alone yields what it has changed. A path that neither side has is NoSuchFile.
         """
-        old, start = Address.parse(address), ""
+        old, start, found = Address.parse(address), "", False
         new, same = Address(old.namespace, to_ref or ""), self._same(old)
         if to_ref is None and self._may_change(old):
             old, new = new.with_path(old.path).pin(self._base(old, same)), old
         while True:
             page = self._ask(old, "Diff", {"from_ref": old.ref, "to_ref": new.ref, "prefix": old.path, "from": start}, same)
-            yield from map(Difference._decode, page["differences"])
+            for difference in map(Difference._decode, page["differences"]):
+                if old.covers(difference.path):
+                    found = True
+                    yield difference
             old, new, start = old.pin(int(page["from_version"])), new.pin(int(page["to_version"])), page["next"]
             if not start:
-                return
+                break
+        if not found:
+            self._check_exists([new.with_path(old.path), old], same)
 
     def revert(self, address: Where, *, message: str = "", author: str = "", key: str = "") -> Outcome:
         """Makes a version that undoes one commit, or its part under a path. If later ones have changed that, it is a Conflict."""

@@ -52,6 +52,12 @@ class Config:
             return replace(config, access_key=os.environ["VARVE_ACCESS_KEY"], secret_key=os.environ.get("VARVE_SECRET_KEY", ""))
         return config
 
+    def _authorities(self) -> str:
+        """The text of `ca_file`, as OpenSSL takes it: in ASCII, whatever mark, line ends and comments it was saved with."""
+        data = Path(self.ca_file).read_bytes()
+        text = data.decode(json.detect_encoding(data), "ignore")
+        return "\n".join(text.encode("ascii", "ignore").decode().splitlines()) + "\n"
+
     def urls(self) -> list[str]:
         """Returns the endpoints, so that no secret goes without TLS unless one says http://."""
         scheme = "https://" if self.secret_key or self.ca_file else "http://"
@@ -74,6 +80,8 @@ def _read(file: Path) -> Config:
     try:
         fields = json.loads(file.read_bytes())
         ca_file = str(file.absolute().parent / fields["ca_file"]) if fields.get("ca_file") else ""
+        if not isinstance(fields["endpoints"], list):
+            raise TypeError
         endpoints, only = tuple(fields["endpoints"]), fields.get("only_endpoints", False)
         key = fields.get("access_key", ""), fields.get("secret_key", "")
         return Config(endpoints, *key, ca_file, only, cluster_id=fields.get("cluster_id", ""))

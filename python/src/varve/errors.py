@@ -1,6 +1,6 @@
 """An exception for each error code. All but Unknown promise that nothing was applied, and that nothing will be."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import ClassVar
 
 
@@ -65,6 +65,12 @@ class Unknown(VarveError):
     """The write may or may not have been applied. The message says how to go on safely."""
 
     code = "unknown"
+
+
+class Pending(Unknown):
+    """A removal is applied, but some nodes have not heard of it, and may go on serving what was removed. Repeat it."""
+
+    unheard_by: Sequence[str] = ()
 
 
 class Denied(VarveError, PermissionError):

@@ -1,5 +1,6 @@
 """The fsspec file system for varve://NAMESPACE[@REF]/PATH. It caches no listing, so every answer is fresh."""
 
+import errno
 import io
 import os
 import shutil
@@ -18,7 +19,7 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.implementations.local import make_path_posix
+from fsspec.implementations.local import LocalFileSystem, make_path_posix
 
 from ._caches import appended_to, check_whole, digest
 from ._copies import placing
@@ -26,7 +27,8 @@ from ._downloads import Wanted, download
 from ._file_to_write import FileToWrite, adapt_compressors
 from ._fsspec_parts import FileSystemTransaction, FileToRead, describe, folder
 from ._looks import Looks
-from ._trees import check_folder, entered
+from ._patterns import expand, pair, pattern_of
+from ._trees import check_folder, check_no_folder_left_out, entered
 from ._writers import raise_if_dropped
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
@@ -142,6 +144,9 @@ class VarveFileSystem(AbstractFileSystem):
         on_error = options.setdefault("_on_error", on_error or _raise_if_denied)
         return super().walk(path, maxdepth, topdown, on_error, **options)
 
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> list[str]:
+        return expand(self, path, recursive, maxdepth)
+
     def modified(self, path: str) -> datetime | None:
         return self.client.stat(self._locate(path)).modified
 
@@ -165,10 +170,18 @@ class VarveFileSystem(AbstractFileSystem):
     def cat_ranges(self, *arguments: Any, **options: Any) -> Any:
         return self._read_together(partial(super().cat_ranges, *arguments, **options))
 
-    def get(self, rpath: Any, lpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
         with self._bulk(callback) as call:
             call.top = None if isinstance(lpath, list) else Path(make_path_posix(os.fspath(lpath)))
-            super().get(rpath, lpath, recursive, **options)
+            super().get(*pair(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth), **options)
 
     def get_file(self, rpath: str, lpath: Any, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **_: Any) -> None:
         if (outfile := lpath if hasattr(lpath, "write") else outfile) is not None:
@@ -197,9 +210,20 @@ class VarveFileSystem(AbstractFileSystem):
         with self._bulk(callback) as call:
             call.changes[at.with_path("")].append(_put(at, value, options, if_version=ABSENT if mode == "create" else None))
 
-    def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
         with self._bulk(callback):
-            super().put(lpath, rpath, recursive, **options)
+            lpaths, rpaths = pair(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
+            if recursive:
+                check_no_folder_left_out(lpaths)
+            super().put(lpaths, rpaths, **options)
 
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
         os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
@@ -221,14 +245,32 @@ class VarveFileSystem(AbstractFileSystem):
         elif not os.path.isdir(lpath):
             self.pipe_file(rpath, Path(lpath), mode, callback, **options)
 
-    def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
         with self._bulk():
-            super().copy(path1, path2, *arguments, **options)
+            super().copy(*pair(self, path1, self, path2, recursive, maxdepth), on_error=on_error or "raise", **options)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         # Only what was copied is deleted, so a file that arrives meanwhile stays.
-        if path1 != path2:
-            self.copy(path1, path2, recursive, maxdepth, on_error="raise", move=True)
+        if path1 == path2:
+            return
+        with self._bulk():
+            if not recursive or isinstance(path1, list) and isinstance(path2, list):
+                self._check_no_folder(path1, "moved by itself, with recursive=True")
+            self.copy(path1, path2, recursive, maxdepth, move=True)
+
+    def _check_no_folder(self, paths: Any, how: str) -> None:
+        """fsspec would pass it over, and the call would succeed."""
+        for path in map(self._strip_protocol, paths if isinstance(paths, list) else [paths]):
+            if pattern_of(self, path) is None and self.isdir(path):
+                raise NoSuchFile(f"{path} is no file, but a folder, which is {how}")
 
     def cp_file(self, path1: str, path2: str, move: bool = False, **_: Any) -> None:
         with self._bulk() as call:
@@ -263,21 +305,50 @@ class VarveFileSystem(AbstractFileSystem):
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         if isinstance(path, str) and not recursive and not has_magic(path):
             return self.rm_file(path)
+        path = path if isinstance(path, str) else [path] if isinstance(path, os.PathLike) else list(path)
+        named = set(map(self._strip_protocol, [path] if isinstance(path, str) else path))
         with self._bulk() as call:
-            if isinstance(path, str) and maxdepth is None and not has_magic(path):
+            if isinstance(path, str) and recursive and maxdepth is None and pattern_of(self, path) is None:
                 found = self._holds_files(self._locate(path))
                 # A key compares what a transaction asked for, so that must not depend on whether its job has run before.
                 if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
                     return call.changes[at.with_path("")].append(Delete(at.path, recursive=True, missing_ok=not found))
             for name in self.expand_path(path, recursive, maxdepth) if path else ():
-                if not self.isdir(name):
+                # A folder that a pattern has matched is passed over. One that is named is refused, like any absent file.
+                if not recursive and name in named or not self.isdir(name):
                     self.rm_file(name)
 
     def rm_file(self, path: str) -> None:
         at = self._locate(path, write=True)
         with self._bulk() as call:
             call.changes[at.with_path("")].append(Delete(at.path))
+
+    def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
+        """Makes a namespace. A folder comes with its first file."""
+        at = Address.parse(self._strip_protocol(path))
+        if at.path:
+            return self.makedirs(path, exist_ok=True)
+        if self.exists(path):
+            raise _Exists(f"{at} exists")
+        if at.ref or self._intrans:
+            raise Invalid(f"mkdir cannot make {at.host}: it makes only namespaces, and none in fs.transaction")
+        self.client.create_namespace(at.namespace)
+
+    def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        """With `exist_ok` it makes no namespace. fsspec asks for that before each write, so a mistyped name would become one."""
+        at = Address.parse(self._strip_protocol(path))
+        if not at.path and not exist_ok:
+            return self.mkdir(path)
+        self.client._session.clock(at.namespace)  # It fails for a namespace that is absent, and the write needs it anyway.
+
+    def rmdir(self, path: str) -> None:
+        """A folder goes with its last file."""
+        at = self._locate(path)
+        if self._holds_files(at):
+            raise OSError(errno.ENOTEMPTY, os.strerror(errno.ENOTEMPTY), path)
+        if not at.path:
+            raise Invalid(f"rmdir does not remove {at.host}, whose history would go with it; use `varve ns rm`")
 
     def open(
         self,
@@ -437,7 +508,7 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _list(self, name: str, recursive: bool) -> list[dict[str, Any]]:
         at = self._locate(name).as_folder()
-        files = looks.ls(at, recursive) if (looks := self._looks(at)) else self.client.ls(at, recursive=recursive)
+        files = looks.ls(at, recursive) if (looks := self._looks(at)) else self.client._list(at, recursive=recursive)
         entries = [describe(Address.parse(name), file) for file in files]
         if self._call is not None:
             self._call.seen.update(_by_name(entries))
@@ -462,7 +533,7 @@ class VarveFileSystem(AbstractFileSystem):
     def _holds_files(self, at: Address) -> bool:
         if self._call is not None and at.as_folder() in self._call.no_folder:
             return False
-        return next(self.client.ls(at.as_folder(), page_size=1), None) is not None
+        return next(self.client._list(at.as_folder(), False, page_size=1), None) is not None
 
     def _unlisted(self, name: str) -> dict[str, Any]:
         """For a name under which a listing has found nothing. A folder that has come since would pass for an empty one."""

@@ -129,3 +129,9 @@ class Difference(_Record):
     kind: str
     size_before: int
     size_after: int
+    #: It is "modified" only in its type or metadata.
+    same_bytes: bool = False
+
+    @classmethod
+    def _decode(cls, message: Mapping[str, Any]) -> "Difference":
+        return super()._decode({"same_bytes": False, **message})

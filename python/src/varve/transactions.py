@@ -107,7 +107,7 @@ class Transaction:
         path: str,
         content: Content,
         *,
-        content_type: str = "",
+        content_type: str | None = None,
         metadata: Mapping[str, str] | None = None,
         if_version: int | None = None,
     ) -> None:
@@ -118,9 +118,18 @@ class Transaction:
         self._client.publish(self._address, changes, progress=progress)
 
     def upload(
-        self, local: str | os.PathLike[str], path: str = "", *, workers: int = 4, progress: Progress | None = None
+        self,
+        local: str | os.PathLike[str],
+        path: str = "",
+        *,
+        follow_links: bool = False,
+        keep_links: bool = False,
+        workers: int = 4,
+        progress: Progress | None = None,
     ) -> None:
-        self._client.upload(local, self.url(path), workers=workers, progress=progress)
+        self._client.upload(
+            local, self.url(path), follow_links=follow_links, keep_links=keep_links, workers=workers, progress=progress
+        )
 
     def delete(self, path: str, *, recursive: bool = False) -> None:
         self._client.delete(self.url(path), recursive=recursive)
