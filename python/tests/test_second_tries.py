@@ -129,3 +129,15 @@ def test_a_second_start_does_not_drop_the_writes_of_a_cache_s_transaction(client
         start(cache)
     cache.end_transaction()
     assert client.read(f"{ns}/a") == b"1"
+
+
+def test_a_write_to_a_branch_undoes_none_that_came_after_its_look_even_with_the_same_bytes(client, fs, ns):
+    branch = client.create_branch(ns, "work")
+    branch.put("log", b"1")
+    (seen,) = client.ls(branch.url())
+    file = fs.open(branch.url("log"), "ab")
+    branch.put("log", b"1", metadata={"checked": "yes"})
+    for write in file.close, lambda: branch.publish([varve.Delete("log", if_seen=seen)]):
+        with pytest.raises(varve.Conflict):
+            write()
+    branch.publish([varve.Delete("log", if_seen=client.stat(branch.url("log")))])

@@ -29,6 +29,9 @@ def change_part(change: Change, size: int) -> bytes:
             return _part(_bytes(1, fields + _number(2, True) + _bytes(7, _text(1, change.source_ref))))
     if isinstance(change, Put | Delete) and change.if_etag:
         fields += _text(205, change.if_etag)
+    if isinstance(change, Put | Delete) and change.if_seen is not None:
+        version, written = change.if_seen._stamp
+        fields += _bytes(108, _number(1, version) + _number(2, written))
     return _part(_bytes(1, fields + _number(6, change.if_version)))
 
 

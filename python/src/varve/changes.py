@@ -2,12 +2,15 @@
 
 `if_version` makes the commit a Conflict unless the path is at that version. ABSENT is the version of no file.
 The own files of a transaction or a branch have no version, so there `if_etag` does the same by their contents.
+There `if_seen`, a File from `stat` or `ls`, makes the write a Conflict if its path has been written in any way since.
 """
 
 import os
 from collections.abc import Mapping
 from dataclasses import KW_ONLY, dataclass, field
 from typing import IO, Protocol
+
+from .records import File
 
 ABSENT = 0
 
@@ -32,6 +35,7 @@ class Put:
     s3_headers: Mapping[str, str] | None = None
     if_version: int | None = None
     if_etag: str = ""
+    if_seen: File | None = None
 
 
 @dataclass(frozen=True)
@@ -44,6 +48,7 @@ class Delete:
     missing_ok: bool = False
     if_version: int | None = None
     if_etag: str = ""
+    if_seen: File | None = None
 
 
 @dataclass(frozen=True)

@@ -578,4 +578,4 @@ def _kept_from(old: Any) -> dict[str, Any]:
 
 def _unchanged(file: File) -> dict[str, Any]:
     """The condition that a path still has that file."""
-    return {"if_version": file.version} if file.version else {"if_etag": file.etag}
+    return {"if_version": file.version} if file.version else {"if_etag": file.etag, "if_seen": file}
