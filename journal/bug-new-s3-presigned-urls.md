@@ -15,3 +15,5 @@ To refuse a second `response-…` parameter was tried. It closes the hole, and `
 That is worse than a header which gives no more bytes and runs nothing, so it was undone. A signer who takes names from others can use version 4. It is the README's `header-in-a-file-name`, which `swallowed` shows.
 
 **Attacked.** The rule on `&response-` held, by reading: a parameter cannot be folded into another's name, a second value or the path. It also refuses a file name that truly has those letters.
+
+That hole has since been closed: [version 2 takes no such parameter](100-what-each-sdk-sends.md#smaller-ones).

@@ -120,7 +120,7 @@ class S3Job(Job):
             self.put_object(write, {"content-length": str(len(data))}, sent=cut())
 
     def multipart(self):
-        """Sends a part twice, completes the upload at two gateways at once, and reads it."""
+        """Sends a part twice, completes the upload at two gateways at once, reads it, and races to delete it."""
         path, parts, tags = f"m{next(self.run.serial)}", {}, {}
         if not (reply := self.s3("POST", "", path, {"uploads": ""})[1]):
             return
@@ -141,6 +141,10 @@ class S3Job(Job):
             self.run.observe("P71", "an object is its parts as they were last sent", reply[1] == parts[1] + parts[2], [True], path)
             if log := self.rpc("Log", path=path)[1]:
                 self.run.observe("P71", "to complete an upload is one commit", len(log["entries"]), [1], [path, calls])
+            delete = {"headers": {"if-match": reply[0]["ETag"]}}
+            codes = [call["code"] for call, _ in together(*[partial(self.fork().s3, "DELETE", "", path, **delete) for _ in range(3)])]
+            winners = [0, 1] if NO_ANSWER & set(codes) else [1]
+            self.run.observe("P68", "of several deletes on one ETag, one wins", codes.count("ok"), winners, [path, codes])
         self.s3("DELETE", "", path)
 
     def as_sdk(self, verb, path, query=None, body=b"", named=True, between=None):

@@ -149,6 +149,17 @@ func TestAClusterIsSetUpFromATokenWithTheOperatorsCertificate(t *testing.T) {
 		return harness.Run(t, harness.Command{Args: []string{"status", "--json", "--retry-for", "0", "--config", in("admin.json")}, Env: []string{"VARVE_CA_FILE=" + caFile}})
 	}
 	status(in("cert.pem")).OK(t)
+	// The S3 door takes the certificate's names for the node's own, and so sees a bucket before one.
+	for host, want := range map[string]int{"gateway.example": http.StatusForbidden, "tiles.gateway.example": http.StatusBadRequest} {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/june/a.csv", nil)
+		must(t, err)
+		request.Host = host
+		response, err := harness.Keyless().RoundTrip(request)
+		must(t, err)
+		if must(t, response.Body.Close()); response.StatusCode != want {
+			t.Errorf("a stranger's GET at %s gets %s", host, response.Status)
+		}
+	}
 	if message := status("").Fails(t, client.Unavailable); !strings.Contains(message, "certificate") {
 		t.Errorf("a client that expects the cluster's own certificate is told: %s", message)
 	}
