@@ -21,7 +21,7 @@ const (
 	Unavailable = errs.Unavailable
 	// Overloaded is a cluster that kept refusing the work because it had too much.
 	Overloaded = errs.Overloaded
-	// Full is a cluster without room. The client does not retry it.
+	// Full is a cluster without room. The client does not retry it. If it has no RetryAfterMs, waiting will not help.
 	Full = errs.Full
 	// Unknown is a write that may have been applied, or may yet be; or one of which only a part is in its transaction.
 	Unknown = errs.Unknown
@@ -51,6 +51,8 @@ type failure struct {
 	doubt bool
 	// local is set if the fault lies with the caller's own source, so that no other gateway would do better.
 	local bool
+	// untrusted is set if the gateway's TLS is not what the config asks for.
+	untrusted bool
 }
 
 // passing reports whether another attempt might fare better.

@@ -29,6 +29,8 @@ type retrier struct {
 	failures int
 	backoff  time.Duration
 	tried    []int
+	// untrusted are the listed gateways whose last attempt failed for their TLS.
+	untrusted []int
 
 	// The attempt in progress.
 	gateway int
@@ -130,6 +132,10 @@ func (r *retrier) record(ctx context.Context, f *failure) {
 
 // again waits until the next attempt is due. It returns false if there is to be none.
 func (r *retrier) again(ctx context.Context, f *failure) bool {
+	if r.trustsNone(f) {
+		f.err.Code, f.err.RetryAfterMs = Invalid, 0
+		return false
+	}
 	if f.working() {
 		r.progressed()
 	}
@@ -190,7 +196,7 @@ func (r *retrier) run(ctx context.Context, attempt func(gateway route) *failure)
 
 // telling prefers a gateway's reason to the news that some other gateway is down.
 func telling(earlier, later *failure) *failure {
-	if earlier != nil && earlier.answered && !later.answered && !later.local {
+	if earlier != nil && (earlier.answered || earlier.untrusted && !later.untrusted) && !later.answered && !later.local {
 		return earlier
 	}
 	return later

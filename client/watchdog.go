@@ -114,5 +114,8 @@ func (w *watchdog) lost(err error) *failure {
 	if cause := context.Cause(w.ctx); cause != nil {
 		err = cause
 	}
+	if f := distrust(w.url, err); f != nil {
+		return f
+	}
 	return noAnswer(w.url, err)
 }

@@ -122,7 +122,11 @@ Both follow from the token and the cluster's ID, for which the endpoints are ask
 
 // askClusterID returns the one cluster that the endpoints are of. It asks as a node, since it has no key yet.
 func askClusterID(ctx context.Context, token trust.Token, endpoints []string) (id string, err error) {
-	for _, standing := range greet(ctx, token, endpoints) {
+	standings, distrust := greet(ctx, token, endpoints)
+	if len(standings) == 0 && distrust != nil {
+		return "", invalid("no endpoint has this token; give the cluster's own --token-file (%v)", distrust)
+	}
+	for _, standing := range standings {
 		said := standing.GetClusterId()
 		if id = cmp.Or(id, said); said != "" && said != id {
 			return "", invalid("the endpoints are of two clusters, %s and %s; give --cluster-id", id, said)

@@ -122,7 +122,11 @@ func (a *app) advice(e *errs.Error) string {
 	case errs.Overloaded:
 		sentences = append(sentences, fmt.Sprintf("Try again in %v, with less work at once.", retry))
 	case errs.Full:
-		sentences = append(sentences, fmt.Sprintf("Make room, and try again in %v or later.", retry))
+		if e.RetryAfterMs == 0 {
+			sentences = append(sentences, "Waiting will not help.")
+		} else {
+			sentences = append(sentences, fmt.Sprintf("Make room, and try again in %v or later.", retry))
+		}
 	case errs.Damaged:
 		sentences = append(sentences, cmp.Or(a.ownAdvice, "No wrong bytes were delivered. Bring back the lost nodes, or publish the files again."))
 	}

@@ -18,24 +18,30 @@ import (
 
 const askAgainAfter = 2 * time.Second
 
-// greet returns the standing of each endpoint that has the token.
-func greet(ctx context.Context, token trust.Token, endpoints []string) []*membershippb.Standing {
+// greet returns the standing of each endpoint that has the token, and why another would not deal with it, if so.
+func greet(ctx context.Context, token trust.Token, endpoints []string) (_ []*membershippb.Standing, distrust error) {
 	authority, err := trust.NewAuthority(token)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	var addresses []string
 	for _, endpoint := range endpoints {
 		addresses = append(addresses, strings.TrimRight(strings.TrimPrefix(strings.TrimPrefix(endpoint, "https://"), "http://"), "/"))
 	}
-	standings := membership.NewGreeter(authority.Identity().Dial(nil)).GreetAll(ctx, addresses, &membershippb.Greeting{})
-	return slices.DeleteFunc(standings, func(s *membershippb.Standing) bool { return s == nil })
+	greeter := membership.NewGreeter(authority.Identity().Dial(nil))
+	standings := greeter.GreetAll(ctx, addresses, &membershippb.Greeting{})
+	return slices.DeleteFunc(standings, func(s *membershippb.Standing) bool { return s == nil }), greeter.Distrust()
+}
+
+func hasVerbatim(ctx context.Context, saved trust.SavedToken, endpoints []string) bool {
+	standings, _ := greet(ctx, saved.Verbatim, endpoints) // A refusal means no.
+	return len(standings) > 0
 }
 
 // tokenAt returns the token that a file means to the nodes at the endpoints. It is empty if there is none.
 func tokenAt(ctx context.Context, file string, endpoints []string) (trust.Token, error) {
 	saved, err := trust.FindToken(file)
-	if len(greet(ctx, saved.Verbatim, endpoints)) > 0 {
+	if hasVerbatim(ctx, saved, endpoints) {
 		return saved.Verbatim, err
 	}
 	return saved.Text, err
@@ -67,8 +73,11 @@ func runNode(ctx context.Context, config node.Config, saved trust.SavedToken) er
 // awaitsVerbatim asks until it hears which token the cluster has, since all its nodes may be down at first.
 func awaitsVerbatim(ctx context.Context, saved trust.SavedToken, join []string) bool {
 	isMember := func(s *membershippb.Standing) bool { return s.ClusterId != "" }
-	for len(join) > 0 && !slices.ContainsFunc(greet(ctx, saved.Text, join), isMember) {
-		if len(greet(ctx, saved.Verbatim, join)) > 0 {
+	for len(join) > 0 {
+		if standings, _ := greet(ctx, saved.Text, join); slices.ContainsFunc(standings, isMember) {
+			return false
+		}
+		if hasVerbatim(ctx, saved, join) {
 			return true
 		}
 		select {

@@ -36,6 +36,11 @@ func New(code, format string, args ...any) *Error {
 	}
 }
 
+// NeverFits returns a Full that no waiting cures, and that therefore has no time to retry. Its message must say what does.
+func NeverFits(format string, args ...any) *Error {
+	return &Error{Code: Full, Message: fmt.Sprintf(format, args...)}
+}
+
 func retryAfter(code string) time.Duration {
 	switch code {
 	case Overloaded:

@@ -109,3 +109,11 @@ func answer(w http.ResponseWriter, r *http.Request, request message, handle func
 	}
 	_ = writeRecord(w, wireFormat, response) // A caller that has gone asks again.
 }
+
+// Distrust returns why a node that was greeted would not deal with this one, or nil.
+func (g *Greeter) Distrust() error {
+	if why := g.distrust.Load(); why != nil {
+		return *why
+	}
+	return nil
+}

@@ -33,7 +33,7 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 		return err
 	}
 	if len(m.state.idsByName) >= maxNamespaces {
-		return errs.New(errs.Full, "the cluster has %d namespaces, which is the most it can have", maxNamespaces)
+		return m.neverFits("; delete some with `varve ns rm`", "the cluster has %d namespaces, which is the most it can have", maxNamespaces)
 	}
 	home := m.state.chooseHome()
 	founders, err := m.state.chooseFounders(home, int(create.Replicas))

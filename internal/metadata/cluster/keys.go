@@ -142,7 +142,7 @@ func (m *Machine) putKey(batch *tables.Batch, key *clusterpb.Key, seenEpoch uint
 	case old.GetAdmin() && !key.Admin && !slices.ContainsFunc(m.state.keys, func(k *clusterpb.Key) bool { return k.Admin && k != old }):
 		return errs.New(errs.Conflict, "%s is the last admin key; create another first", key.Name)
 	case !key.Revoked && key.SizeVT() > old.SizeVT() && m.state.keysBytes()-old.SizeVT()+key.SizeVT()+keyOverheadBytes > maxKeysBytes:
-		return errs.New(errs.Full, "the cluster's keys, revoked ones included, have taken all %d bytes that they may", maxKeysBytes)
+		return m.neverFits("; revoke keys or take rights away to make room", "the cluster's keys, revoked ones included, have taken all %d bytes that they may", maxKeysBytes)
 	}
 	m.change(batch, &clusterpb.Delta{Keys: []*clusterpb.Key{key}})
 	return nil

@@ -42,7 +42,7 @@ func (m *Map) Place(s *block.Scheme, shardBytes int, usable func(node uint32) bo
 	}
 	p := &Placement{sets: m.anywhere.forScheme(s), shardBytes: uint64(shardBytes), usable: usable}
 	if p.sets.machines < p.sets.width {
-		return nil, errs.New(errs.Unavailable, "%s needs %d stores on distinct machines, and the cluster has %d in service",
+		return nil, errs.New(errs.Unavailable, "%s needs %d stores on distinct machines, and the cluster has %d in service; add stores, or choose a narrower protection",
 			block.FormatScheme(s), p.sets.width, p.sets.machines)
 	}
 	if p.choose() {

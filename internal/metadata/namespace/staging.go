@@ -3,6 +3,7 @@ package namespace
 import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -68,11 +69,14 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	if extra > room {
 		// All that an own lease has published is in its upload's spill, and so is staged still.
 		if need := r.GetNeedBytes(); lease.Own && !lease.Upkeep && lease.BudgetBytes > 0 && now.outgrown(need, limit) {
-			return 0, 0, errs.New(errs.Full, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
+			return 0, 0, s.neverFits(raiseStaging, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
 				"of those for small writes; its owner can raise that", need, limit, now.sharedBytes)
 		}
 		if crowded && extra <= less(limit, now.bytes-now.sharedBytes) {
 			s.header.LittleSpareUntilMs = later(s.header.LoggedMs, littleSpareForMs)
+		}
+		if again > limit {
+			return 0, 0, s.neverFits(raiseStaging, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", again, limit)
 		}
 		return 0, 0, now.refuse(again, limit, lease.ForTransaction)
 	}
@@ -88,6 +92,16 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 		budgetBytes = max(lease.PublishedBytes, r.GetNeedBytes())
 	}
 	return budgetBytes, less(whole, now.bytes+less(budgetBytes, lease.BudgetBytes)), nil
+}
+
+const raiseStaging = " with `varve ns set --max-staged SIZE`, which must be a fifteenth more than the upload"
+
+// neverFits refuses what no waiting lets in. Level 0 gave a time to retry, and no remedy.
+func (s step) neverFits(remedy, format string, args ...any) *errs.Error {
+	if s.header.Level < level.One {
+		return errs.New(errs.Full, format, args...)
+	}
+	return errs.NeverFits(format+remedy, args...)
 }
 
 func halfKept(whole uint64) uint64 { return whole / KeptShare / 2 }
@@ -109,10 +123,7 @@ func (s staging) outgrown(bytes, limit uint64) bool { return bytes > limit-min(s
 // refuse tells most to try again. But transactions that fill the cap could wait for each other for ever, so the youngest is told to give up.
 // Nor can it wait for the room that shared leases have: every write keeps one open, its own tries too.
 func (s staging) refuse(bytes, limit, transaction uint64) error {
-	switch {
-	case bytes > limit:
-		return errs.New(errs.Full, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", bytes, limit)
-	case s.isYoungest(transaction) && s.transactionBytes+s.sharedBytes+bytes > limit:
+	if s.isYoungest(transaction) && s.transactionBytes+s.sharedBytes+bytes > limit {
 		return errs.New(errs.Full, "open transactions hold %d of the %d bytes that the namespace stages, gateways keep %d for small writes, and this is the youngest: "+
 			"commit or abort it, and give its size when it begins again", s.transactionBytes, limit, s.sharedBytes)
 	}
