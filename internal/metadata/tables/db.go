@@ -143,7 +143,7 @@ func pebbleOptions(d *disk) *pebble.Options {
 		FS:                    d,
 		Logger:                pebbleLogger{d},
 		DisableWAL:            true,
-		FormatMajorVersion:    pebble.FormatVirtualSSTables,
+		FormatMajorVersion:    pebble.FormatVirtualSSTables, // See tableEnding.
 		CacheSize:             blockCacheBytes,
 		MemTableSize:          256 << 10, // Rows reach Pebble in files, so its own memtable stays empty.
 		L0CompactionThreshold: 12,

@@ -224,28 +224,3 @@ func (w *written) check(files vfs.FS) error {
 	}
 	return errors.Join(err, f.Close())
 }
-
-// Open implements vfs.FS.
-func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if d.failure() != nil {
-		if f, err := d.spill.Open(d.PathBase(name)); err == nil {
-			return f, nil
-		}
-	}
-	f, err := d.patiently(func() (vfs.File, error) { return d.FS.Open(name, options...) })
-	if err != nil || !isTable(name) {
-		return f, err
-	}
-	return tableReader{f}, nil
-}
-
-// tableReader has Pebble treat a table that was cut short as it does a bad checksum. It would try again for ever.
-type tableReader struct{ vfs.File }
-
-func (t tableReader) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := t.File.ReadAt(p, offset)
-	if n < len(p) && errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%w: the file ends before byte %d", pebble.ErrCorruption, offset+int64(len(p)))
-	}
-	return n, err
-}
