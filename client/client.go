@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,7 @@ type Client struct {
 	pace     pace
 	// statusTurn counts the times that Status has left its gateway for another.
 	statusTurn atomic.Uint64
+	branches   sync.Map // branchName → uint64
 }
 
 // New returns a client. It connects only when it is first used.

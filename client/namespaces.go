@@ -79,9 +79,13 @@ type CreateOptions struct {
 	Settings
 	// Replicas is the size of its group: 3 or 5. 0 means 3, or fewer in a cluster too small for that.
 	Replicas uint32
+	// Reuse takes a name that still rests after a deletion, which is otherwise a Conflict. It is off because a job that is
+	// late or run again could meet the new namespace, and S3 cannot write there until the rest is over (journal 102). Turn it
+	// on to make a scratch namespace anew.
+	Reuse bool
 }
 
-// CreateNamespace makes an empty namespace.
+// CreateNamespace makes an empty namespace. If its name has had versions, its Head is above them all.
 func (c *Client) CreateNamespace(ctx context.Context, name string, options CreateOptions) (Namespace, error) {
 	if err := names.CheckNamespace(name); err != nil {
 		return Namespace{}, err
@@ -91,7 +95,7 @@ func (c *Client) CreateNamespace(ctx context.Context, name string, options Creat
 		return Namespace{}, err
 	}
 	// With an ID of the client's making, a retry can tell its own namespace from somebody else's.
-	in := &varvepb.CreateNamespaceRequest{Name: name, Settings: settings, Replicas: options.Replicas, Id: rand.Uint64()>>1 | 1<<33}
+	in := &varvepb.CreateNamespaceRequest{Name: name, Settings: settings, Replicas: options.Replicas, Reuse: options.Reuse, Id: rand.Uint64()>>1 | 1<<33}
 	var out varvepb.Namespace
 	if err := c.change(ctx, "CreateNamespace", in, &out, "see whether the namespace exists, and create it again if not"); err != nil {
 		return Namespace{}, err

@@ -17,7 +17,8 @@ type Snapshot struct {
 	Committed time.Time `json:"committed,omitzero"`
 }
 
-// CreateSnapshot names the version that ref picks; an empty ref picks the newest. A name is never used twice.
+// CreateSnapshot names the version that ref picks; an empty ref picks the newest. A name never means another version, but to ask
+// for the same one again succeeds, as a replay.
 func (c *Client) CreateSnapshot(ctx context.Context, namespace, ref, name string) (Outcome, error) {
 	if err := (Address{Namespace: namespace, Ref: ref}).check(names.CheckPrefix); err != nil {
 		return Outcome{}, err
@@ -25,7 +26,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, namespace, ref, name string
 	if err := names.CheckSnapshot(namespace, name); err != nil {
 		return Outcome{}, err
 	}
-	w := write{client: c, namespace: namespace, advice: "it is safe to repeat: if the snapshot was made, its name is then reported as taken"}
+	w := write{client: c, namespace: namespace, advice: "it is safe to repeat: the same name for the same version succeeds"}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		return c.call(ctx, gateway, "CreateSnapshot", &varvepb.CreateSnapshotRequest{Namespace: namespace, Ref: ref, Name: name, RequestId: id}, out)
 	}

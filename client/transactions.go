@@ -21,7 +21,8 @@ type Transaction struct {
 	// Base is the version that it began at. Only the handle from Begin has it.
 	Base uint64 `json:"base"`
 	// BranchID keeps Commit and Abort from a later branch of the same name. The handle from Begin has it, and ListBranches
-	// gives it. If it is 0 they mean the last branch that was given the name, as reads and writes always do.
+	// gives it. If it is 0 they mean the last branch that was given the name, as reads and writes always do, but are Invalid
+	// for a day after an earlier branch of that name has ended, unless the same Client made the open one.
 	BranchID uint64 `json:"branch_id,omitempty"`
 
 	client *Client
@@ -93,6 +94,9 @@ func (c *Client) Begin(ctx context.Context, namespace string, options BeginOptio
 	if err != nil {
 		return nil, err
 	}
+	if options.Branch != "" {
+		c.branches.Store(branchName{namespace, options.Branch}, begun.GetBranchId())
+	}
 	return &Transaction{Namespace: namespace, Ref: outcome.Transaction, Base: outcome.Version, BranchID: begun.GetBranchId(), client: c}, nil
 }
 
@@ -152,19 +156,27 @@ func (t *Transaction) check() error {
 // Commit makes one version of all that the transaction has written, and waits however large that is. The
 // first committer wins on each path: the loser gets a Conflict that lists them, and stays open. Write those again, or
 // commit with OnConflict. One that has expired is NotFound. To commit it again after it has committed gives the same version,
-// but once a branch's name has been given again, only with its BranchID or under the same Key.
+// but once a branch's name has been given again, only with its BranchID.
 // Of the options, Message, Author, Key, IfHead and OnConflict count.
-func (t *Transaction) Commit(ctx context.Context, options PublishOptions) (Outcome, error) {
+func (t *Transaction) Commit(ctx context.Context, options PublishOptions) (outcome Outcome, err error) {
 	if err := t.check(); err != nil {
 		return Outcome{}, err
 	}
+	err = t.endMeant(ctx, func(branchID uint64) (err error) {
+		outcome, err = t.commit(ctx, options, branchID)
+		return err
+	})
+	return outcome, err
+}
+
+func (t *Transaction) commit(ctx context.Context, options PublishOptions, branchID uint64) (Outcome, error) {
 	w := write{client: t.client, namespace: t.Namespace, advice: "commit it again: a transaction commits at most once"}
-	if names.IsName(t.Ref) && t.BranchID == 0 {
-		w.advice = "merge it again, unless a new branch has been given its name: a branch is merged at most once"
+	if names.IsName(t.Ref) {
+		w.advice = "merge it again: a branch is merged at most once"
 	}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		in := &varvepb.CommitTransactionRequest{
-			Namespace: t.Namespace, Transaction: t.Ref, BranchId: t.BranchID, Options: options.encode(id), OnConflict: string(options.OnConflict),
+			Namespace: t.Namespace, Transaction: t.Ref, BranchId: branchID, Options: options.encode(id), OnConflict: string(options.OnConflict),
 		}
 		return t.client.call(ctx, gateway, "CommitTransaction", in, out)
 	}
@@ -179,13 +191,15 @@ func (t *Transaction) Abort(ctx context.Context) error {
 	in := &varvepb.TransactionRequest{Namespace: t.Namespace, Transaction: t.Ref}
 	if names.IsName(t.Ref) {
 		// A branch's name can be given again, so a late copy of this request must do nothing.
-		w := write{client: t.client, namespace: t.Namespace, advice: "delete it again, unless a new branch has been given its name"}
-		w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
-			in.RequestId, in.BranchId = id, t.BranchID
-			return t.client.call(ctx, gateway, "AbortTransaction", in, &varvepb.AbortTransactionResponse{})
-		}
-		_, err := w.run(ctx)
-		return err
+		return t.endMeant(ctx, func(branchID uint64) error {
+			w := write{client: t.client, namespace: t.Namespace, advice: "it is safe to delete it again"}
+			w.send = func(gateway route, id *varvepb.RequestId, _ *varvepb.Outcome) *failure {
+				in.RequestId, in.BranchId = id, branchID
+				return t.client.call(ctx, gateway, "AbortTransaction", in, &varvepb.AbortTransactionResponse{})
+			}
+			_, err := w.run(ctx)
+			return err
+		})
 	}
 	return t.client.change(ctx, "AbortTransaction", in, &varvepb.AbortTransactionResponse{}, "it is safe to abort it again")
 }

@@ -1,5 +1,7 @@
 # Bug 20. A deleted namespace is read under its successor's name
 
+Much of this has been replaced: see [102](102-freed-names-rest.md).
+
 **How it showed.** A node that had missed the deletion listed the old `tiles@v1` after the new version 1 was acknowledged. And with no fault at all, a slow `get -r` went on in the successor, and exited 0 with files of both.
 
 **The cause.** A version was named by the namespace's name and a number, and both can be given again. Any replica answered for it.

@@ -13,6 +13,7 @@ Only copy-from-a-fallback is fixed.
 
 **name-in-doubt (P37).** While its group and the root both lack a majority, a namespace that never had a snapshot refuses a numbered read that gives no ID. Its last replica hears just what one does that is cut off while
 the name is given again, and that one must refuse ([bug 20](bug-20-reused-name.md)). So any fix brings that wrong answer back. `TestTheLastReplicaOfAClusterSaysHowToReadItsNumberedVersions` in `internal/node`.
+Closed since: see [102](102-freed-names-rest.md).
 
 **long-questions (P35, P98).** A question to the stores waits up to 5 minutes for one that is alive, since [16 s failed large commits on busy disks](bug-new-read-backs-on-busy-disks.md). It waits only if no other store can answer for the pack.
 A write to a branch is silent through its last question, and a rollback that has been [overtaken](bug-new-overtaken-rollback.md) keeps its folder's writers waiting. Other folders go on, and all end rightly.

@@ -36,6 +36,8 @@ Found by: an independent tester of the fix.
 
 ## Still open
 
+Closed since: see [103](103-a-later-branch-needs-its-id.md).
+
 With neither a key nor an ID, a repeat is byte for byte what the later branch's owner would send, and that must work. The libraries' own retries are safe, since they keep one request ID.
 A key whose first merge never arrived knows no branch either. Never to give a name twice would close both, and break the promise that a name is free again.
 `TestAMergeOrADeletionByNameAloneIsRepeatedOnALaterBranch` expects `branch-by-name-alone`.

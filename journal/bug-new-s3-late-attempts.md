@@ -47,6 +47,8 @@ To tell them apart by their dates, as writes of objects do, would still fail job
 
 ## What is left
 
+These, and `s3-forks-delete-a-bucket`, have been closed since: see [102](102-freed-names-rest.md).
+
 `s3-attempt-in-a-successor`, shown by `again`, `crowd` and `copied`. Each case needs a bucket to be deleted and made again, or to be made, while an attempt is on its way.
 
 - An attempt is applied, its reply is lost, and the retry finds a successor. It is applied there too, before the call returns. A successor could know of that only if it were told of every call of the last hour, or asked the root at each retry.

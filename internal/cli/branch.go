@@ -13,7 +13,7 @@ import (
 func (a *app) branchCommand() *cobra.Command {
 	var meant branchFlags
 	merge := a.committing("merge varve://NS@NAME",
-		"Make one version of all that a branch changed, which ends the branch; with --key or --branch-id it is safe to repeat", meant.parse)
+		"Make one version of all that a branch changed, which ends the branch; it is safe to repeat", meant.parse)
 	remove := a.writing("rm varve://NS@NAME", "Delete a branch, and all that was written to it", 1,
 		func(ctx context.Context, c *client.Client, args []string) error {
 			t, err := meant.parse(c, args[0])
@@ -88,7 +88,7 @@ func (a *app) listBranches(ctx context.Context, c *client.Client, args []string)
 type branchFlags struct{ id uint64 }
 
 func (f *branchFlags) addTo(command *cobra.Command) {
-	command.Flags().Uint64Var(&f.id, "branch-id", 0, "only the branch with this `ID`, as create and ls print it (default: the last that was given the name)")
+	command.Flags().Uint64Var(&f.id, "branch-id", 0, "only the branch with this `ID`, as create and ls print it (needed for a day after an earlier branch of the name has ended)")
 }
 
 func (f *branchFlags) parse(c *client.Client, text string) (*client.Transaction, error) {

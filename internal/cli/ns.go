@@ -74,6 +74,9 @@ func (a *app) nsCreateCommand() *cobra.Command {
 	// This lets a paper's readers fetch without a key; nothing was measured. It is off because it opens the whole namespace
 	// to anyone (journal 49). Turn it on for data that is published.
 	flags.BoolVar(&public, "public", false, publicHelp)
+	// This spares a wait of two hours. It is off because a job that is late or run again could meet the new namespace
+	// (journal 102). Turn it on to make a scratch namespace anew.
+	flags.BoolVar(&options.Reuse, "reuse", false, "take a name that still rests after a deletion; S3 cannot write there until the rest is over")
 	flags.Var(valueFlag("N", &options.Replicas, positive[uint32](parseNumber)), "replicas", "replicas of its metadata: 3 (the default) or 5")
 	flags.Var(valueFlag("SIZE", &options.BlockSize, positive[uint32](parseSize)), "block-size", "the largest block (default 64MiB); it cannot be changed later")
 	return command

@@ -12,7 +12,7 @@ import (
 func (s shell) succeed() {
 	err := s.client.DeleteNamespace(s.t.Context(), "tiles")
 	if err == nil {
-		_, err = s.client.CreateNamespace(s.t.Context(), "tiles", client.CreateOptions{})
+		_, err = s.client.CreateNamespace(s.t.Context(), "tiles", client.CreateOptions{Reuse: true})
 	}
 	if err != nil {
 		s.t.Error(err)
@@ -76,7 +76,7 @@ func TestARemovalThatHasNotAskedDeletesNoFile(t *testing.T) {
 					return
 				}
 				if absent {
-					if _, err := s.client.CreateNamespace(t.Context(), "tiles", client.CreateOptions{}); err != nil {
+					if _, err := s.client.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Reuse: true}); err != nil {
 						t.Error(err)
 					}
 				}

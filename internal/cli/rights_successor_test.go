@@ -95,7 +95,7 @@ func TestCreatingAPublicNamespaceDoesNotOpenItsSuccessor(t *testing.T) {
 		if route == "SetPublic" {
 			once.Do(s.succeed)
 		}
-	}).exit("ns", "create", "tiles", "--public")
+	}).exit("ns", "create", "tiles", "--public", "--reuse")
 	if s.wantTilesClosed(); status == 0 {
 		t.Error("it has succeeded")
 	}

@@ -59,6 +59,7 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.DurationVar(&config.LeaseLife, "lease-life", 0, "how long a lease lasts without renewal (default 1m)")
 	flags.DurationVar(&config.TransactionLife, "txn-ttl", 0, "how long a transaction may idle, unless it is begun with --ttl (default 1h)")
 	flags.DurationVar(&config.TrashFor, "trash-for", 0, "how long an erased shard rests in the trash, unless the space is needed (default 1h)")
+	flags.DurationVar(&config.NameRest, "name-rest", 0, "how long a deleted namespace's name rests, which must be longer than any S3 client retries (default 2h)")
 	flags.DurationVar(&config.RepairAfter, "repair-after", 0, "how long a node may be down before its shards are rebuilt (default 10m)")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 0, "how long a node may be down before its replicas are replaced, and must be up to get its share (default 1m)")
 	flags.DurationVar(&config.RecodeAfter, "recode-after", 0, "how long small blocks stay copies before they are re-coded (default 10m)")

@@ -13,7 +13,7 @@ func TestADownloadDoesNotGoOnInItsNamespacesSuccessor(t *testing.T) {
 	renew := sync.OnceFunc(func() {
 		err := s.client.DeleteNamespace(t.Context(), "tiles")
 		if err == nil {
-			_, err = s.client.CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
+			_, err = s.client.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Reuse: true})
 		}
 		if err != nil {
 			t.Error(err)

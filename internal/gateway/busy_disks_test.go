@@ -53,7 +53,7 @@ func TestAnUploadInPartsDoesNotExpireWhileItIsReadBack(t *testing.T) {
 	r := newRigOn(t, disks, &varvepb.Settings{Protection: new(block.Replicated)}, 0)
 	first, last := random(block.MaxBytes), random(wholeBlock)
 	r.transactionLife = backlogTime - 2*time.Second
-	upload, err := r.BeginUpload(t.Context(), tiles, &pb.Upload{Path: "whole"})
+	upload, err := r.BeginUpload(t.Context(), tiles, &pb.Upload{Path: "whole"}, nil)
 	must(t, err)
 	whole := &pb.Change{Change: putOf("whole"), Reuse: pb.Reuse_REUSE_STAGED, Completes: true, Object: &pb.Object{Upload: upload}}
 	for i, data := range [][]byte{first, last} {

@@ -31,7 +31,7 @@ func (g *Gateway) checkDate(ctx context.Context, ns *clusterpb.Namespace, ref *s
 // it may be doubtful for one attempt and not for another.
 func (p *Publish) unbindSource(added *pb.Change, ref *string) error {
 	if given := *ref; given != p.lastSource.given {
-		if _, err := p.g.unbind(p.ctx, p.ns, ref); err != nil {
+		if err := p.g.unbind(p.ctx, p.ns, ref); err != nil {
 			return err
 		}
 		p.lastSource.given, p.lastSource.logged = given, *ref

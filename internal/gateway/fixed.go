@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // outageMemory is how long after a read has found no leader the next need not wait for an election.
@@ -24,7 +24,7 @@ type outage struct {
 // askFixed reads at a snapshot or a numbered version. What those hold never changes, but the snapshot can be removed and the
 // namespace deleted, which a replica may have missed. So the leader is asked, and if it cannot answer, a majority of the replicas.
 // One replica's word is taken only in an outage.
-func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, bound bool) (*pb.Answer, error) {
+func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
 	known, _ := g.outages.Load(ns.Id)
 	last, _ := known.(outage)
 	led := false
@@ -50,18 +50,10 @@ func (g *Gateway) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *
 	} else if answer.Error != nil {
 		return answer, answer.Error
 	}
-	// The name may have a new owner, with other files under the same numbers, and only the root can rule that out.
-	meant := answer.KeepsName || bound || query.GetLocate().GetEtag() != "" || sameOf(ctx).given(ns)
-	if !meant || g.maps.Map().Namespace(ns.Name).GetId() != ns.Id {
-		switch now, err := g.lookupFresh(ctx, ns.Name); {
-		case errs.Is(err, errs.Unavailable) && !meant:
-			return nil, errs.New(errs.Unavailable, "neither namespace %[1]s nor the root group answers, so its name may have a new owner. "+
-				"To read the one that this node knows, give --namespace-id %[1]s=%[2]d, or that as the header %[3]s", ns.Name, ns.Id, varvepb.HeaderNamespace)
-		case err != nil:
-			return nil, err
-		case now.Id != ns.Id:
-			return nil, errRecreated(ns.Name)
-		}
+	// A later owner of the name has other numbers, and a deletion waits for every replica. So only what is known already counts.
+	if g.maps.Map().Namespace(ns.Name).GetId() != ns.Id {
+		_, err := g.lookupFresh(ctx, ns.Name)
+		return nil, cmp.Or(err, errRecreated(ns.Name))
 	}
 	return answer, nil
 }
@@ -84,23 +76,24 @@ func (g *Gateway) withdrawSnapshot(ctx context.Context, ns *clusterpb.Namespace,
 	return g.errUnheard("snapshot", name, g.meta.Withdraw(ctx, ns, name, answer.Voters))
 }
 
-// withdrawNamespace is needed only if it has had a snapshot. Otherwise no replica serves it unless the root vouches for its name,
-// or the reader asks for the very one that the replica has.
-func (g *Gateway) withdrawNamespace(ctx context.Context, ns *clusterpb.Namespace, tombstone *clusterpb.Tombstone) error {
-	if !tombstone.NameRetired {
-		return nil
-	}
+// withdrawNamespace returns nil once no replica would serve a deleted namespace in an outage.
+func (g *Gateway) withdrawNamespace(ctx context.Context, ns *clusterpb.Namespace) error {
 	return g.errUnheard("namespace", ns.Name, g.meta.Withdraw(ctx, ns, "", nil))
 }
 
-// withdrawRetired is withdrawNamespace for the one that had a name last, if it was such a one.
-func (g *Gateway) withdrawRetired(ctx context.Context, name string) error {
-	for _, ns := range g.maps.Map().Namespaces() {
-		if ns.Name == name && ns.Tombstone.GetNameRetired() {
-			return g.withdrawNamespace(ctx, ns, ns.Tombstone)
+// withdrawLast is withdrawNamespace for the one that had a name last, if the name rests or is retired.
+func (g *Gateway) withdrawLast(ctx context.Context, name string) error {
+	var last *clusterpb.Namespace
+	m := g.maps.Map()
+	for _, ns := range m.Namespaces() {
+		if ns.Name == name && ns.Tombstone != nil && ns.Epoch > last.GetEpoch() {
+			last = ns
 		}
 	}
-	return nil
+	if !last.GetTombstone().GetNameRetired() && last.GetRestsUntil() <= m.RestClock().GetNow() {
+		return nil
+	}
+	return g.withdrawNamespace(ctx, last)
 }
 
 func (g *Gateway) errUnheard(kind, name string, replicas []uint64) error {

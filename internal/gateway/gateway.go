@@ -219,9 +219,9 @@ func errRecreated(name string) error {
 // ask reads from a namespace. A query that names its versions needs no majority. One that names a
 // transaction is a use of it, and waits a while if that is at work on a large change.
 func (g *Gateway) ask(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (answer *pb.Answer, err error) {
-	bound, err := g.unbind(ctx, ns, &query.Ref)
+	err = g.unbind(ctx, ns, &query.Ref)
 	if diff := query.GetDiff(); diff != nil && err == nil {
-		_, err = g.unbind(ctx, ns, &diff.FromRef)
+		err = g.unbind(ctx, ns, &diff.FromRef)
 	}
 	if err != nil {
 		return nil, err
@@ -229,7 +229,7 @@ func (g *Gateway) ask(ctx context.Context, ns *clusterpb.Namespace, query *pb.Qu
 	fixed := func(ref string) bool { return !names.IsMoving(ref) && !names.IsTransaction(ref) }
 	for poll := newPoll(true); ; {
 		if fixed(query.Ref) && (query.GetDiff() == nil || fixed(query.GetDiff().FromRef)) {
-			answer, err = g.askFixed(ctx, ns, query, bound)
+			answer, err = g.askFixed(ctx, ns, query)
 		} else {
 			answer, err = g.meta.QueryWithin(ctx, ns, query, g.batches.untilProposal(ns))
 		}

@@ -22,10 +22,6 @@ import (
 
 // CreateNamespace enters a namespace in the root's directory, and waits for its group to answer.
 func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespaceRequest) (*varvepb.Namespace, error) {
-	return g.createNamespace(ctx, r, nil)
-}
-
-func (g *Gateway) createNamespace(ctx context.Context, r *varvepb.CreateNamespaceRequest, call *clusterpb.BindCall) (*varvepb.Namespace, error) {
 	if err := names.CheckNamespace(r.Name); err != nil {
 		return nil, err
 	}
@@ -56,8 +52,7 @@ func (g *Gateway) createNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	before := g.maps.Map().Epoch()
-	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, MarkSuccessor: true, MarkOldSuccessors: true}
-	create.Call, create.SharedAttempt = call.GetCall(), call.GetSharedAttempt()
+	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, Reuse: r.Reuse}
 	if _, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}); err != nil {
 		return nil, err
 	}
@@ -65,7 +60,8 @@ func (g *Gateway) createNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	created, err := g.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
 	if err != nil || created.Id != id {
 		// It was created all the same, and an error would say otherwise.
-		created = &varvepb.Namespace{Name: r.Name, Id: id, Settings: settings, Notes: namespace.Notes(settings)}
+		origin := g.maps.Map().NamespaceByID(id).GetOrigin()
+		created = &varvepb.Namespace{Name: r.Name, Id: id, Head: origin, Oldest: origin, Settings: settings, Notes: namespace.Notes(settings)}
 		created.Notes = append(created.Notes, "the namespace's group has not answered yet")
 	}
 	return created, nil
@@ -88,6 +84,9 @@ func (g *Gateway) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceReque
 	description.Notes = namespace.Notes(description.Settings)
 	if len(ns.Replicas) < 3 {
 		description.Notes = append(description.Notes, "the cluster was too small for 3 replicas of the namespace's metadata")
+	}
+	if ns.RestsUntil > g.maps.Map().RestClock().GetNow() {
+		description.Notes = append(description.Notes, "its name still rests after a deletion, so S3 cannot write here yet")
 	}
 	description.Public = g.maps.Map().Public(ns.Name)
 	description.Name, description.Id, description.Replicas, description.Leader = ns.Name, ns.Id, g.replicaNames(answer.Voters), g.nodeName(leader)
@@ -138,10 +137,10 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	ns, err := g.lookupFresh(ctx, r.Name)
 	switch deleted := g.maps.Map().NamespaceByID(r.Id); {
 	case r.Id != 0 && deleted.GetTombstone() != nil:
-		return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, deleted, deleted.Tombstone)
+		return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, deleted)
 	case errs.Is(err, errs.NotFound):
 		// Whoever repeats a deletion takes "not found" for its success, so that too waits for the replicas.
-		return nil, cmp.Or(g.withdrawRetired(ctx, r.Name), err)
+		return nil, cmp.Or(g.withdrawLast(ctx, r.Name), err)
 	case err != nil:
 		return nil, err
 	case r.Id != 0 && r.Id != ns.Id:
@@ -159,9 +158,9 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	if err == nil {
 		doubt = true
 		tombstone := &clusterpb.Tombstone{SealIndex: sealed.Header.SealIndex, NameRetired: sealed.Header.HadSnapshot}
-		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: tombstone, Retried: sealed.Header.Retried}
+		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: tombstone, LastVersion: sealed.Header.Head}
 		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
-			return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, ns, tombstone)
+			return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, ns)
 		}
 	}
 	if err != nil && doubt {

@@ -37,9 +37,9 @@ func (g *Gateway) ListObjects(ctx context.Context, name, ref string, list *pb.Li
 }
 
 // BeginUpload opens a multipart upload, and returns its ref. That is a transaction's: parts are published to it, and
-// AbortTransaction ends it.
-func (g *Gateway) BeginUpload(ctx context.Context, name string, upload *pb.Upload) (string, error) {
-	begin := &pb.Begin{LifeMs: uint64(g.transactionLife.Milliseconds()), Salt: rand.Uint64(), Upload: upload, Holder: CallerOf(ctx)}
+// AbortTransaction ends it. The turn may be nil.
+func (g *Gateway) BeginUpload(ctx context.Context, name string, upload *pb.Upload, turn *pb.Turn) (string, error) {
+	begin := &pb.Begin{LifeMs: uint64(g.transactionLife.Milliseconds()), Salt: rand.Uint64(), Upload: upload, Turn: turn, Holder: CallerOf(ctx)}
 	outcome, err := g.decide(ctx, name, &pb.Command{Op: &pb.Command_Begin{Begin: begin}})
 	return outcome.GetTransaction(), err
 }
@@ -73,12 +73,6 @@ func (g *Gateway) Fence(ctx context.Context, name string, turn *pb.Turn) (applie
 	return result.GetOutcome().GetReplayed(), err
 }
 
-// CreateBucket makes at most one namespace for a call, which may be nil.
-func (g *Gateway) CreateBucket(ctx context.Context, name string, call *clusterpb.BindCall) error {
-	_, err := g.createNamespace(ctx, &varvepb.CreateNamespaceRequest{Name: name}, call)
-	return err
-}
-
 // DeleteBucket deletes a namespace that has no files and keeps no older version. All attempts at a call, which may be nil, mean the same one. The turn may be nil too.
 func (g *Gateway) DeleteBucket(ctx context.Context, name string, call *clusterpb.BindCall, turn *pb.Turn) error {
 	r := &varvepb.DeleteNamespaceRequest{Name: name, IfEmpty: true, IfNoHistory: true}
@@ -88,7 +82,7 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string, call *clusterpb
 			return ownFailure(err)
 		}
 		if r.Id = result.Bound; r.Id == 0 {
-			return cmp.Or(g.withdrawRetired(ctx, name), error(errs.New(errs.NotFound, "there is no namespace %q", name)))
+			return cmp.Or(g.withdrawLast(ctx, name), error(errs.New(errs.NotFound, "there is no namespace %q", name)))
 		}
 	}
 	_, err := g.deleteNamespace(ctx, r, turn)

@@ -113,9 +113,6 @@ func (g *Gateway) Begin(ctx context.Context, to Destination, mostBytes int64) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := namespace.CheckTurn(ns.Retried, to.Attempt.GetTurn()); err != nil {
-		return nil, err
-	}
 	flow := flowOf(ctx, ns)
 	if err := g.commits.Check(flow); err != nil {
 		return nil, err

@@ -124,9 +124,9 @@ func (g *Gateway) decide(ctx context.Context, name string, command *pb.Command) 
 		return nil, err
 	}
 	if begin := command.GetBegin(); begin != nil {
-		_, err = g.unbind(ctx, ns, &begin.Ref)
+		err = g.unbind(ctx, ns, &begin.Ref)
 	} else if snapshot := command.GetCreateSnapshot(); snapshot != nil {
-		_, err = g.unbind(ctx, ns, &snapshot.Ref)
+		err = g.unbind(ctx, ns, &snapshot.Ref)
 	}
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (s *Same) given(ns *clusterpb.Namespace) bool { return s != nil && s.IDs[ns
 func (g *Gateway) keepTo(ctx context.Context, ns *clusterpb.Namespace) (_ *clusterpb.Namespace, err error) {
 	same := sameOf(ctx)
 	if same == nil {
-		return ns, nil
+		return ns, g.checkRested(ctx, ns)
 	}
 	if same.IDs[ns.Name] != 0 && !same.given(ns) {
 		// Either the caller or this node is behind.
@@ -62,7 +62,7 @@ func (g *Gateway) keepTo(ctx context.Context, ns *clusterpb.Namespace) (_ *clust
 		}
 	}
 	same.found.Store(ns)
-	return ns, nil
+	return ns, g.checkRested(ctx, ns)
 }
 
 // CheckMeant is for an order about rights, which only the root hears. It fails if the caller means other namespaces than a fresh map has under their names.
@@ -91,21 +91,21 @@ func errSucceeded(name string) error {
 	return errs.New(errs.NotFound, "the namespace %q has been deleted since this work began, and another has its name", name)
 }
 
-// unbind makes a bound ref one that the namespace's log knows, unless it is another namespace's. It reports whether it was bound.
+// unbind makes a bound ref one that the namespace's log knows, unless it is another namespace's.
 // Every ref of a client's comes by here, so a date is checked too.
-func (g *Gateway) unbind(ctx context.Context, ns *clusterpb.Namespace, ref *string) (bound bool, err error) {
+func (g *Gateway) unbind(ctx context.Context, ns *clusterpb.Namespace, ref *string) (err error) {
 	plain, id := names.Unbind(*ref)
 	if id == 0 {
-		return false, g.checkDate(ctx, ns, ref)
+		return g.checkDate(ctx, ns, ref)
 	} else if id == ns.Id {
 		*ref = plain
-		return true, nil
+		return nil
 	}
 	// Either the caller or this node is behind.
 	if ns, err = g.lookupFresh(ctx, ns.Name); err != nil {
-		return false, err
+		return err
 	} else if ns.Id == id {
-		return false, errRecreated(ns.Name)
+		return errRecreated(ns.Name)
 	}
-	return false, errSucceeded(ns.Name)
+	return errSucceeded(ns.Name)
 }

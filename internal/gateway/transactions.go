@@ -169,7 +169,7 @@ type held struct {
 }
 
 func (g *Gateway) hold(ctx context.Context, ns *clusterpb.Namespace, kind pb.Transaction_Kind, ref string) (*held, error) {
-	if _, err := g.unbind(ctx, ns, &ref); err != nil {
+	if err := g.unbind(ctx, ns, &ref); err != nil {
 		return nil, err
 	}
 	begin := &pb.Begin{Kind: kind, Ref: ref, LifeMs: uint64(max(g.leaseLife, time.Second).Milliseconds()), Salt: rand.Uint64(), Holder: CallerOf(ctx)}

@@ -70,6 +70,8 @@ type Config struct {
 	// shard rests in the trash. 0 means an hour.
 	TransactionLife time.Duration
 	TrashFor        time.Duration
+	// NameRest is that of meta.Config.
+	NameRest time.Duration
 	// CompareEvery is how often replicas compare digests, and the log and tables are scrubbed. 0 means 6 hours.
 	CompareEvery time.Duration
 	// DownAfter is how long a node may be silent before it is marked down. 0 means 10 s.
@@ -112,7 +114,7 @@ func (c Config) withDefaults() (Config, error) {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):
 		return c, errs.New(errs.Invalid, "a node needs a directory and an address to listen on")
 	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
-		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadPatience) < 0:
+		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadPatience) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.DownAfter < minDownAfter:
 		return c, errs.New(errs.Invalid, "a node cannot be marked down after less than %v", minDownAfter)

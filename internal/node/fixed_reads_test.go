@@ -60,7 +60,7 @@ func TestACallersOwnPagesDoNotGoOnInASuccessor(t *testing.T) {
 	s, ctx := newSite(t), t.Context()
 	c, tiles := s.client(s.found("abc")[0]), client.Address{Namespace: "tiles"}
 	fill := func(paths ...string) {
-		_, err := c.CreateNamespace(ctx, "tiles", copiesOn(2))
+		_, err := c.CreateNamespace(ctx, "tiles", reusing(copiesOn(2)))
 		must(t, err)
 		_, err = c.Publish(ctx, "tiles", []client.Change{client.Put(paths[0], client.Bytes(nil)), client.Put(paths[1], client.Bytes(nil))}, client.PublishOptions{})
 		must(t, err)

@@ -102,7 +102,7 @@ func TestAGatewayThatWasCutOffObeysNoOrderOfAKeyThatHasLostItsRight(t *testing.T
 	must(t, l.admin.RevokeKey(t.Context(), "stolen"))
 	must(t, l.admin.DeleteNamespace(t.Context(), "tiles"))
 	l.await("the name has a new owner", func() bool {
-		_, err := l.admin.CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
+		_, err := l.admin.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Reuse: true})
 		return err == nil || errs.Is(err, errs.Conflict)
 	})
 

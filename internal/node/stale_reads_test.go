@@ -2,14 +2,11 @@ package node_test
 
 import (
 	"context"
-	"fmt"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // laggard is a follower of "tiles", which has one file. It has applied all that there is, and is about to miss the rest.
@@ -143,22 +140,31 @@ func TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName(t *testing.T
 	l.cut(l.follower, l.rest)
 	l.await("a read that has begun goes on without anybody", func() bool { return l.list(begun, "v1") == "old" })
 
-	must(t, l.far.DeleteNamespace(ctx, "tiles"))
-	_, err := l.far.CreateNamespace(ctx, "tiles", copiesOn(2))
+	// The follower cannot tell this from an outage, so the deletion is not acknowledged. Its name can be had all the same.
+	for range 2 {
+		l.wantUnheard("v1", func(c *client.Client) error { return c.DeleteNamespace(ctx, "tiles") })
+	}
+	_, err := l.far.CreateNamespace(ctx, "tiles", reusing(copiesOn(2)))
 	must(t, err)
 	l.put("new")
-	if got := l.list(ctx, "v1"); got != client.Unavailable {
-		t.Fatalf("version 1 was acknowledged with \"new\", and a node that knows nothing of that gave %q", got)
+	for _, ref := range []string{"", "v2", "v3"} {
+		if got := l.list(ctx, ref); got != client.Unavailable {
+			t.Fatalf("version 3 was acknowledged with \"new\", and at %q a node that knows nothing of that gave %q", ref, got)
+		}
 	}
-	knownbug.Expect(t, "21", l.answer(begun, "v1") == "old", "a replica that is cut off serves a deleted namespace to a reader who gives its ID")
 	l.heal()
-	l.await("the successor reads", func() bool { return l.list(ctx, "v1") == "new" })
-	if got := l.answer(begun, "v1"); got != client.NotFound {
-		t.Fatalf("a read that began in the deleted namespace gave %q", got)
+	l.await("the successor reads", func() bool { return l.list(ctx, "v3") == "new" })
+	if bare, bound := l.answer(ctx, "v1"), l.answer(begun, "v3"); bare != client.NotFound || bound != client.NotFound {
+		t.Fatalf("the deleted namespace's version gave %q, and a read that began there %q", bare, bound)
 	}
 }
 
-func TestANumberedVersionReadsWithoutItsGroupWhileTheRootVouchesForItsName(t *testing.T) {
+func reusing(options client.CreateOptions) client.CreateOptions {
+	options.Reuse = true
+	return options
+}
+
+func TestANumberedVersionReadsWithoutItsGroup(t *testing.T) {
 	l := newLaggard(t, "")
 	if voters, _ := l.byRoot(l.rest); len(voters) < len(l.rest) {
 		t.Fatalf("the root has only %d voters beside the follower", len(voters))
@@ -169,36 +175,19 @@ func TestANumberedVersionReadsWithoutItsGroupWhileTheRootVouchesForItsName(t *te
 	l.await("the version reads", func() bool { return l.list(t.Context(), "v1") == "old" })
 }
 
-func TestTheLastReplicaOfAClusterSaysHowToReadItsNumberedVersions(t *testing.T) {
+func TestTheLastReplicaOfAClusterServesItsNumberedVersions(t *testing.T) {
 	l := newLaggard(t, "")
 	for _, p := range l.rest {
 		must(t, p.stop())
 	}
-	var advice []string
-	l.await("the refusal names the namespace", func() bool {
-		_, err := l.near.List(t.Context(), client.Address{Namespace: "tiles", Ref: "v1"}, client.ListOptions{})
-		advice = regexp.MustCompile(`--namespace-id (tiles=\d+)`).FindStringSubmatch(fmt.Sprint(err))
-		return advice != nil
-	})
-	if got := l.answer(client.WithSameNamespaces(t.Context(), advice[1]), "v1"); got != "old" {
-		t.Fatalf("version 1 gave %q", got)
-	}
-	if got := l.answer(t.Context(), "v1_id"+advice[1][len("tiles="):]); got != "old" {
-		t.Fatalf("the ref with the ID gave %q", got)
-	}
-	// This node hears just what one does that is cut off while its namespace's name is given again.
-	got := l.list(t.Context(), "v1")
-	if got != "old" && got != client.Unavailable {
-		t.Fatalf("the bare number gave %q", got)
-	}
-	knownbug.Expect(t, "name-in-doubt", got == client.Unavailable, "a version that the last replica has, and serves by its ID, is refused by name and number alone")
+	l.await("the version reads by its name and number alone", func() bool { return l.list(t.Context(), "v1") == "old" })
 }
 
 func TestAListingDoesNotGoOnInItsNamespacesSuccessor(t *testing.T) {
 	s, ctx := newSite(t), t.Context()
 	c := s.client(s.found("abc")[0])
 	fill := func(paths ...string) {
-		_, err := c.CreateNamespace(ctx, "tiles", copiesOn(2))
+		_, err := c.CreateNamespace(ctx, "tiles", reusing(copiesOn(2)))
 		must(t, err)
 		_, err = c.Publish(ctx, "tiles", []client.Change{client.Put(paths[0], client.Bytes(nil)), client.Put(paths[1], client.Bytes(nil))}, client.PublishOptions{})
 		must(t, err)

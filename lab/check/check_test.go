@@ -165,6 +165,7 @@ func doctoredAnswers() map[string]doctored {
 		"a range is off by one":                {rightBytes, func(s *story) { s.ranged.Offset-- }},
 		"a snapshot reads another version":     {fixedSnapshots, func(s *story) { s.cited.Version = 3 }},
 		"a snapshot is lost":                   {fixedSnapshots, func(s *story) { clear(s.Snapshots) }},
+		"a snapshot's own version is refused":  {trueErrors, func(s *story) { s.Writes[s.rival.Write].Of = 2 }},
 		"a snapshot's name is given twice":     {fixedSnapshots, func(s *story) { s.rival.Code, s.rival.Version = CodeOK, 2 }},
 		"two copies share a node":              {protected, func(s *story) { s.probe.Blocks[0].Nodes = []string{"n1", "n1", "n2"} }},
 		"all copies share a zone":              {protected, func(s *story) { clear(s.record.Zones) }},

@@ -167,9 +167,13 @@ func (c *checker) checkSnapshot(w *Write, calls attempts) {
 		switch {
 		case call.Code == CodeOK && (call.Version != version || w.Of != 0 && w.Of != version):
 			c.breach(fixedSnapshots, fmt.Sprintf("an acknowledged snapshot names version %d at the end", version), w, calls)
+		case call.Code == CodeOK && c.wasRemoved(w.Snapshot, calls.requestStart(call)):
+			c.breach(fixedSnapshots, "a removed snapshot's name was given again", w, calls)
 		case call.Code == CodeOK && w.Of == 0:
 			c.sight(sighting{call: call, start: calls.requestStart(call), end: call.End, version: version})
-		case call.Code == client.Conflict && !exists, call.Code == client.NotFound && !c.mayHaveExpired(w.Of, call.End):
+		case call.Code == client.Conflict && !exists,
+			call.Code == client.Conflict && w.Of != 0 && w.Of == version && !c.mayBeRemoved(w.Snapshot, call.End),
+			call.Code == client.NotFound && !c.mayHaveExpired(w.Of, call.End):
 			c.breach(trueErrors, "a snapshot was refused for no true reason", w, calls)
 		}
 	}
@@ -198,12 +202,20 @@ func (c *checker) mayBeRemoved(name string, by time.Duration) bool {
 	})
 }
 
-// checkNames looks at the writes that competed for each snapshot's name.
+// wasRemoved reports whether a removal of the snapshot had been acknowledged by then.
+func (c *checker) wasRemoved(name string, by time.Duration) bool {
+	return slices.ContainsFunc(c.removals[name], func(w *Write) bool {
+		ack := c.attempts[w.ID].earliestAck()
+		return ack != nil && ack.End < by
+	})
+}
+
+// checkNames looks at the writes that competed for each snapshot's name. One that asks for the winner's version is told of a replay.
 func (c *checker) checkNames(named map[string][]attempts) {
 	for name := range c.named {
 		winners, causes := 0, 0
 		for _, calls := range named[name] {
-			if calls.earliestAck() != nil {
+			if calls.first(func(call *Call) bool { return call.Code == CodeOK && !call.Replayed }) != nil {
 				winners++
 			}
 			if calls.earliestCause() != nil {

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import newcomer
 from faults import KINDS
-from judge import COSTS, KNOWN_BUGS, PROMISES, judge
+from judge import KNOWN_BUGS, PROMISES, judge
 from lies import self_test
 from run import Run
 
@@ -52,7 +52,7 @@ def report(folder, args):
             groups[breach["what"], "" if promise == "P22" else breach["fault"]].append(breach)
         for (what, _), found in [group for group in groups.items() if id(group[1][0]) not in shown][:6]:
             shown.update(map(id, found))
-            label = f"KNOWN BUG {KNOWN_BUGS[promise, what][0]}:" if (promise, what) in KNOWN_BUGS else "COST" if (promise, what) in COSTS else "BREACH"
+            label = f"KNOWN BUG {KNOWN_BUGS[promise, what][0]}:" if (promise, what) in KNOWN_BUGS else "BREACH"
             print(f"{label} {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:2400 if promise == 'P35' else 900]}")
     never_failed = verdict.kinds - {(promise, breach["what"]) for promise, found in verdict.breaches.items() for breach in found}
     lies = [] if rec["harness"] or args.no_self_test else list(self_test(rec, never_failed, set(verdict.breaches)))
@@ -71,7 +71,7 @@ def report(folder, args):
         "lies": lies, "doubts": doubts, "totals": rec["totals"], "peaks": rec["peaks"],
     }
     (folder / "verdict.json").write_text(json.dumps(summary, indent=1))
-    failed = any(p not in args.known and (p, breach["what"]) not in {*COSTS, *KNOWN_BUGS} for p in summary["broken"] for breach in verdict.breaches[p])
+    failed = any(p not in args.known and (p, breach["what"]) not in KNOWN_BUGS for p in summary["broken"] for breach in verdict.breaches[p])
     code = 1 if failed else 2 if doubts else 0
     print(*doubts, f"answers: {dict(summary['answers'])}", f"faults: {dict(summary['faults'])}", sep="\n")
     print("held:", *[p for p in PROMISES if verdict.checked[p] and p not in verdict.breaches])

@@ -130,7 +130,7 @@ class Locksmith(Client):
     def hand_on_name(self, key):
         """A namespace that the key may read is deleted, and its name is given to another, which has a file."""
         admin, (first, second) = Client(self.run, self.lab, timeout=20), (self.rng.getrandbits(62) | 1 << 40 for _ in range(2))
-        steps = [("CreateNamespace", {"id": first}), ("DeleteNamespace", {"id": first}), ("CreateNamespace", {"id": second}),
+        steps = [("CreateNamespace", {"id": first, "reuse": True}), ("DeleteNamespace", {"id": first}), ("CreateNamespace", {"id": second, "reuse": True}),
                  ("Commit", {"changes": [put("theirs", "theirs:0")]})]
         if all(admin.until_answered(method, **request)[1] is not None for method, request in steps):
             for _ in range(4):

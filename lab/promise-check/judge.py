@@ -5,7 +5,7 @@ import itertools
 import signal
 
 from model import NEVER, SPACES, TXN_LIFE, Model, expected
-from wire import DOUBT, NO_ANSWER, REFUSALS
+from wire import DOUBT, NO_ANSWER, REFUSALS, is_pending
 
 PROMISES = [f"P{n}" for n in range(1, 127)]
 REFUSE_WITHIN, ANSWER_WITHIN, MEMORY = 20, 75, 1536 << 20
@@ -23,9 +23,6 @@ SHOWS_TOO = {
 REVOKED_WITHIN = 10
 # Under these every gateway that runs can reach the root, but for an election.
 CONNECTED = {"kill_one", "drain", "destroy", "flip_bits", "hot", "stalled_uploads"}
-NAME_IN_DOUBT = "a version reads by name and number alone, without its group and the root, in a namespace that never had a snapshot"
-# Breaches that a right answer costs (docs/promise-list.md). Their promise is reported as broken, but only another breach fails a run.
-COSTS = {("P37", NAME_IN_DOUBT)}
 NAMED_GATEWAY = "a revoked key opens no gateway that is cut off from all, and that the revocation named as unheard"
 WAITS_FOR_A_VOTER = "a group with a connected majority goes on, though one voter is away and another has restarted"
 RESTARTED_ALONE = "a snapshot reads at the one replica that is left, though that has restarted"
@@ -148,27 +145,32 @@ def judge_revoked(rec, check):
 
 def judge_lives(rec, check):
     """The namespaces that are deleted and created again. Each life has one file, with bytes of its own."""
-    def acked(calls):
-        return min((c["t1"] for c in calls if c["code"] == "ok"), default=NEVER)
+    def acked(calls, pending=False):
+        return min((c["t1"] for c in calls if c["code"] == "ok" or pending and is_pending(c)), default=NEVER)
 
     def sent(calls):
         return min((c["t0"] for c in calls if c["code"] in DOUBT | {"ok"}), default=NEVER)
-    lives, strays = collections.defaultdict(dict), collections.Counter()
+    lives, strays, highest = collections.defaultdict(dict), collections.Counter(), collections.Counter()
     for life in rec["lives"]:
         t, created = life["create"][0]["t0"], life["create"][-1]
         check("P21", created["code"] != "invalid", "a good creation is not invalid", t, life)
         check("P29", created["code"] in NO_ANSWER | {"ok", "invalid"}, "a name is free after a deletion", t, life)
         if life["write"] and life["write"][-1]["code"] not in NO_ANSWER:
-            check("P29", life["version"] == 1 or life["version"] and strays[life["ns"]], "a new namespace takes a write, as version 1", t, life)
+            first = life["version"] == life["origin"] + 1 or life["version"] and strays[life["ns"]]
+            check("P29", first, "a new namespace takes a write, as its first version", t, life)
+            check("P29", not highest[life["ns"]] or life["origin"] > highest[life["ns"]], "a successor's versions are above its predecessor's", t, life)
+            highest[life["ns"]] = life["version"] or 0
         life["stray"] = any(c["code"] in DOUBT for c in life["write"])  # such a write may yet land in a later life
         strays[life["ns"]] += life["stray"]
         lives[life["ns"]][expected("keep", life["token"])] = life
     for seen in rec["sightings"]:
         if seen["code"] == "ok":
             life = lives[seen["ns"]].get(seen["got"])
-            check("P29", life and (life["stray"] or seen["t0"] < acked(life["delete"])), "a deleted namespace is gone" + seen["ref"], seen["t0"], seen, life)
+            there = life and (life["stray"] or seen["t0"] < acked(life["delete"], pending=not seen["ref"]) and seen["version"] in (None, life["version"]))
+            check("P29", there, "a deleted namespace is gone" + seen["ref"], seen["t0"], seen, life)
         elif seen["code"] not in NO_ANSWER:
-            living = [life for life in lives[seen["ns"]].values() if acked(life["write"]) < seen["t0"] and seen["t1"] < sent(life["delete"])]
+            living = [life for life in lives[seen["ns"]].values() if acked(life["write"]) < seen["t0"] and seen["t1"] < sent(life["delete"])
+                      and seen["version"] in (None, life["version"])]
             check("P29", seen["code"] == "not_found" and not living, "a namespace that was created is there", seen["t0"], seen, living)
 
 

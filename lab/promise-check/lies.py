@@ -39,14 +39,15 @@ def about_the_cluster(rec):
         yield "P61", {"revoked": [late := denial | LATE | {"connected": True}]}, late, {"code": "ok"}
         yield "P101", {"revoked": [late := denial | LATE | {"unheard_by": []}], "faults": []}, late, {"code": "ok"}
         yield "P61", {"revoked": [denial, late := denial | LATE | {"since": NEVER}], "faults": []}, late, {"code": "ok"}
-    life = last(rec["lives"], lambda x: x.get("version") == 1 and not x["stray"] and [c["code"] for c in x["delete"]] == ["ok"])
+    life = last(rec["lives"], lambda x: x.get("version") and not x["stray"] and [c["code"] for c in x["delete"]] == ["ok"])
     if life:
         yield "P29", {}, life, {"create": [life["create"][-1] | {"code": "conflict"}]}
         yield "P21", {}, life, {"create": [life["create"][-1] | {"code": "invalid"}]}
         yield "P29", {}, life, {"version": None}
-        seen = {"ns": life["ns"], "ref": "", "code": "lost", "t0": life["write"][-1]["t1"] + 1e-9, "t1": life["write"][-1]["t1"] + 2e-9}
+        yield "P29", {"lives": [life, later := life | {"origin": life["version"] + 1, "version": life["version"] + 2}]}, later, {"origin": life["version"], "version": life["version"] + 1}
+        seen = {"ns": life["ns"], "ref": "", "version": None, "code": "lost", "t0": life["write"][-1]["t1"] + 1e-9, "t1": life["write"][-1]["t1"] + 2e-9}
         yield "P29", {"sightings": [seen]}, seen, {"code": "not_found"}
-    for ref in ("", "@v1"):
+    for ref in ("", "@vN"):
         gone = last(rec["sightings"], lambda s: s["code"] == "ok" and s["ref"] == ref and life and s["t1"] < life["delete"][0]["t0"])
         yield "P29", {"sightings": [gone]}, gone, {"got": "0" * 16}
 

@@ -9,7 +9,7 @@ import time
 import wire
 from cluster import together, tries
 from model import FOLDERS, KIB, NEVER, PATHS, SPACES, TXN_LIFE, content, digest, filling
-from wire import DOUBT, NO_ANSWER, field, now, varint
+from wire import DOUBT, NO_ANSWER, field, is_pending, now, varint
 
 
 def put(path, token):
@@ -255,6 +255,8 @@ class Job(Client):
         if all(self.stage(ref, op)["code"] == "ok" for op in (write["ops"] if write else [])):
             pin = {**call, "ref": ref, "version": int(made["version"]), "write": write and write["id"], "dropped": NEVER, "asked": old}
             self.rec["pins"].append(pin)
+            if kind == "snapshot":
+                self.expect("P28", "a snapshot can be made again for its version", self.fork().rpc("CreateSnapshot", name=name, ref=f"v{made['version']}")[0], "ok")
             if kind == "branch":
                 self.expect("P75", "no name is both a branch's and a snapshot's", self.fork().rpc("CreateSnapshot", name=name)[0], "conflict")
             self.browse(ref, folder)
@@ -275,9 +277,17 @@ class Job(Client):
             if self.rpc("AbortTransaction", transaction=ref)[0]["code"] == "ok" and write:
                 write["aborted"] = True
                 self.fork().attempt(write, txn=ref)
+                if kind == "branch" and self.rng.random() < .3:
+                    self.name_again(ref)
         elif self.rpc("DeleteSnapshot", name=ref)[0]["code"] == "ok":
             self.expect("P28", "a removed snapshot is gone", self.fork().rpc("List", ref=ref, prefix="d/")[0], "not_found")
             self.expect("P28", "a snapshot's name is given once", self.fork().rpc("CreateSnapshot", name=ref)[0], "conflict")
+
+    def name_again(self, name):
+        """Another job takes the name of a branch that has ended, and the first one repeats its removal."""
+        if later := self.fork().rpc("BeginTransaction", branch=name)[1]:
+            self.expect("P75", "a later branch of a name is not removed without its ID", self.rpc("AbortTransaction", transaction=name)[0], "invalid")
+            self.expect("P75", "a later branch of a name is removed by its ID", self.rpc("AbortTransaction", transaction=name, branch_id=later["branch_id"])[0], "ok")
 
     def stage(self, ref, op):
         return self.rpc("Commit", transaction=ref, changes=changes([op], {}))[0]
@@ -326,6 +336,7 @@ class Phoenix:
 
     def __init__(self, run, name="phoenix"):
         self.run, self.rng, self.name, self.gateways = run, random.Random(run.seeds.random()), name, run.everyone
+        self.versions = [1]
 
     def anywhere(self):
         return Client(self.run, self.name, timeout=20, gateways=self.gateways)
@@ -333,15 +344,16 @@ class Phoenix:
     def live(self, meanwhile=None):
         life = {"ns": self.name, "token": f"{self.rng.getrandbits(48):x}:5000", "write": [], "delete": []}
         number = self.rng.getrandbits(62) | 1 << 40
-        life["create"], made = self.anywhere().until_answered("CreateNamespace", 300, id=number)
+        life["create"], made = self.anywhere().until_answered("CreateNamespace", 300, id=number, reuse=True)
         self.run.rec["lives"].append(life)
         if not made:
             self.name = f"phoenix{next(self.run.serial)}"
             return
-        life.update(replicas=made["replicas"], notes=made["notes"])
+        life.update(origin=int(made["oldest"]), replicas=made["replicas"], notes=made["notes"])
         options = {"idempotency_key": life["token"]}
         life["write"], outcome = self.anywhere().until_answered("Commit", 300, changes=[put("who", life["token"])], options=options)
         life["version"] = outcome and int(outcome["version"])
+        self.versions = [self.versions[-1], life["version"] or 1]
         self.anywhere().stat("who", notes=made["notes"])
         meanwhile(life) if meanwhile else self.run.done.wait(self.rng.choice([0, 1, 4]))
         client, draw = self.anywhere(), 1 if meanwhile else self.rng.random()
@@ -354,27 +366,35 @@ class Phoenix:
             for txn in (client.until_answered("ListTransactions", 300)[1] or {}).get("transactions", []):
                 client.until_answered("AbortTransaction", 300, transaction=txn["ref"])
         racing = .25 < draw < .4  # a transaction begins just as the namespace is deleted
-        (calls, _), begun = together(lambda: self.anywhere().until_answered("DeleteNamespace", 300, id=number),
-                                     lambda: racing and client.rpc("BeginTransaction", ttl_ms=TXN_LIFE * 1000)[1])
+        calls, begun = together(lambda: self.delete(number), lambda: racing and client.rpc("BeginTransaction", ttl_ms=TXN_LIFE * 1000)[1])
         life["delete"] += calls
-        deleted = life["delete"][-1]["code"] == "ok"
         if begun:
             client.expect("P30", "a namespace that is held is not deleted", calls[-1], "conflict")
             client.until_answered("AbortTransaction", 300, transaction=begun["transaction"])
-            life["delete"] += client.until_answered("DeleteNamespace", 300, id=number)[0]
-            deleted = life["delete"][-1]["code"] == "ok"
+            life["delete"] += self.delete(number)
+        deleted = life["delete"][-1]["code"] == "ok" or is_pending(life["delete"][-1])
         if deleted and draw < .1 and held[1]:
-            client.expect("P30", "a name that had a snapshot is not given again", client.rpc("CreateNamespace")[0], "conflict")
+            client.expect("P30", "a name that had a snapshot is not given again", client.rpc("CreateNamespace", reuse=True)[0], "conflict")
         if not deleted or draw < .1:
             self.name = f"phoenix{next(self.run.serial)}"
 
+    def delete(self, number):
+        """Returns every attempt. It does not wait for a replica that is cut off, so that the next life meets that one."""
+        client, calls = self.anywhere(), []
+        for _ in tries(300):
+            calls.append(client.rpc("DeleteNamespace", id=number)[0])
+            if calls[-1]["code"] not in NO_ANSWER or is_pending(calls[-1]):
+                break
+        return calls
+
     def watch(self, node=None):
-        client, ref = Client(self.run, self.name, node), self.rng.choice(["", "@v1"])
+        client, version = Client(self.run, self.name, node), self.rng.choice([None, None, *self.versions])
+        ref = f"@v{version}" if version else ""
         if self.rng.random() < .3:
             call, reply = client.http("GET", f"/v1/files/{client.ns}{ref}/who", timeout=1)
             got = reply and digest("keep", reply[1])
         else:  # which needs no store
             call, found = client.rpc("Stat", 1 + 4 * bool(node), ref=ref[1:], path="who")
             got = found and found["blocks"][0]["sha256"][:16]
-        self.run.rec["sightings"].append({**call, "ref": ref, "got": got})
+        self.run.rec["sightings"].append({**call, "ref": ref and "@vN", "version": version, "got": got})
         time.sleep(self.rng.random() * .05)

@@ -255,10 +255,13 @@ class LossFault(RareFault):
         with PythonJob(self.run, client.ns).library.pinned(f"{client.ns}/f") as url:
             pass
         client.insist("DeleteNamespace", id=number)
-        client.insist("CreateNamespace", id=number + 1)
+        client.expect("P29", "a freed name rests", client.rpc("CreateNamespace", id=number + 2)[0], "conflict")
+        client.insist("CreateNamespace", id=number + 1, reuse=True)
         self.undo = lambda: client.until_answered("DeleteNamespace", 300, id=number + 1)
         self.store(client, "f", b"new")
         client.expect("P29", "an old version ID does not read the name's successor", client.s3("GET", "", "f", {"versionId": written})[0], "not_found")
+        client.expect("P29", "a version's number is not given again", client.rpc("Stat", ref="v1", path="f")[0], "not_found")
+        client.expect("P113", "S3 writes nothing under a name that rests", client.s3("DELETE", "", "f")[0], "denied")
         call, _ = CommandJob(self.run, client.ns).varve("stat", str(url))
         client.expect("P29", "a pinned address does not read the name's successor", call, "not_found")
 

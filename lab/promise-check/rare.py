@@ -13,7 +13,6 @@ from signal import SIGCONT, SIGSTOP
 from cluster import together, tries
 from doors import CommandJob, Locksmith
 from faults import Fault, fault, stop
-from judge import NAME_IN_DOUBT
 from load import Client, Job, put
 from model import MIB, NEVER, SPACES, content
 from wire import now
@@ -339,7 +338,7 @@ class RareFault(Fault):
         self.run.probe("P37", left, ns, lambda client: read(client, {"Varve-Namespace": f"{ns}={number}"})["code"] == "ok")
         reader = Client(self.run, ns, left, 30)
         for _ in tries(30):
-            if (known := f"--namespace-id {ns}={number}" in (call := read(reader)).get("message", "") and call["code"] == "unavailable") or call["code"] == "ok":
+            if (call := read(reader))["code"] == "ok":
                 break
-        self.run.observe("P37", NAME_IN_DOUBT if known else "a version reads without its group and the root", call["code"], ["ok"], call)
+        self.run.observe("P37", "a version reads without its group and the root", call["code"], ["ok"], call)
         return f"{out}"

@@ -109,3 +109,8 @@ def fields(data):
         byte = next(stream)
         return byte if byte < 128 else byte & 127 | number() << 7
     return {tag >> 3: number() if tag & 7 == 0 else bytes(itertools.islice(stream, number())) for tag in stream}
+
+
+def is_pending(call):
+    """Whether a removal has been applied, and only waits for a replica to hear of it."""
+    return call["code"] == "unknown" and " is removed, " in call.get("message", "")

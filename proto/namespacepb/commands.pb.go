@@ -5074,8 +5074,6 @@ type Answer struct {
 	Renew bool `protobuf:"varint,13,opt,name=renew,proto3" json:"renew,omitempty"`
 	// The query has read a branch, so its answer counts only if it is fresh.
 	Branch bool `protobuf:"varint,84,opt,name=branch,proto3" json:"branch,omitempty"`
-	// The namespace has had a snapshot, so no other will ever have its name.
-	KeepsName bool `protobuf:"varint,90,opt,name=keeps_name,json=keepsName,proto3" json:"keeps_name,omitempty"`
 	// With an error: the namespace is deleted or the snapshot removed, which is so however stale the replica.
 	Withdrawn bool `protobuf:"varint,140,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The group's voters, if nothing that this replica has yet to apply withdraws what was read.
@@ -5233,13 +5231,6 @@ func (x *Answer) GetRenew() bool {
 func (x *Answer) GetBranch() bool {
 	if x != nil {
 		return x.Branch
-	}
-	return false
-}
-
-func (x *Answer) GetKeepsName() bool {
-	if x != nil {
-		return x.KeepsName
 	}
 	return false
 }
@@ -6225,7 +6216,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xf1\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xd8\n" +
 	"\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
@@ -6244,8 +6235,6 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06places\x18\f \x03(\v2\x12.varve.block.PlaceR\x06places\x12\x14\n" +
 	"\x05renew\x18\r \x01(\bR\x05renew\x12\x16\n" +
 	"\x06branch\x18T \x01(\bR\x06branch\x12\x1d\n" +
-	"\n" +
-	"keeps_name\x18Z \x01(\bR\tkeepsName\x12\x1d\n" +
 	"\twithdrawn\x18\x8c\x01 \x01(\bR\twithdrawn\x12$\n" +
 	"\rvouched_among\x18\x8d\x01 \x03(\x06R\fvouchedAmong\x12\x1b\n" +
 	"\bdisputed\x18\xc6\x01 \x01(\bR\bdisputed\x12\x17\n" +
@@ -6266,7 +6255,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
 	"references\x12)\n" +
 	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\x12$\n" +
-	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersion\"\xe8\x02\n" +
+	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersionJ\x04\bZ\x10[\"\xe8\x02\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +

@@ -2132,7 +2132,6 @@ func (m *Answer) CloneVT() *Answer {
 	r.Fallbacks = m.Fallbacks.CloneVT()
 	r.Renew = m.Renew
 	r.Branch = m.Branch
-	r.KeepsName = m.KeepsName
 	r.Withdrawn = m.Withdrawn
 	r.Disputed = m.Disputed
 	r.Origin = m.Origin
@@ -7983,18 +7982,6 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.KeepsName {
-		i--
-		if m.KeepsName {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.Held != nil {
 		size, err := m.Held.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -11273,9 +11260,6 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Held != nil {
 		l = m.Held.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.KeepsName {
-		n += 3
 	}
 	if m.Withdrawn {
 		n += 3
@@ -24614,26 +24598,6 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 90:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsName", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsName = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Withdrawn", wireType)

@@ -140,10 +140,14 @@ def test_a_repeat_leaves_a_later_branch_of_its_name_alone(client, ns):
     mine = client.create_branch(ns, "fix")
     mine.put("mine", b"1")
     assert client.merge_branch(f"{ns}@fix", key="job").version == 1
-    theirs = client.create_branch(ns, "fix")
-    theirs.put("theirs", b"2")
-    with pytest.raises(varve.Invalid, match="version 1,"):
+    with varve.Client() as other:
+        theirs = other.create_branch(ns, "fix")
+        theirs.put("theirs", b"2")
+    with pytest.raises(varve.Invalid, match="merged as version 1;"):
         client.merge_branch(f"{ns}@fix", key="job")
+    for repeat in client.merge_branch, client.delete_branch:
+        with pytest.raises(varve.Invalid, match=f"ID {theirs.branch_id}, which is open"):
+            repeat(f"{ns}@fix")
     assert client.merge_branch(f"{ns}@fix", key="job", branch_id=mine.branch_id).version == 1
     assert client.merge_branch(f"{ns}@fix", branch_id=mine.branch_id).version == 1
     assert pickle.loads(pickle.dumps(mine)).commit().version == 1

@@ -299,7 +299,7 @@ def test_a_write_in_parts_notices_that_its_branch_was_made_anew(client, ns, with
             client.delete_branch(f"{ns}@work")
             if with_its_namespace:
                 client._session.change("", "DeleteNamespace", {"name": ns}, "")
-                client.create_namespace(ns)
+                client.create_namespace(ns, reuse=True)
             client.create_branch(ns, "work")
         return plain(session, to, part, *rest)
 

@@ -15,7 +15,7 @@ def fill(client, ns, word):
 
 def renew(client, ns):
     client._session.change(ns, "DeleteNamespace", {"name": ns}, "")
-    client.create_namespace(ns)
+    client.create_namespace(ns, reuse=True)
     fill(client, ns, "new")
 
 
@@ -27,6 +27,21 @@ def test_pages_do_not_go_on_in_a_successor(client, ns, pages):
     renew(client, ns)
     with pytest.raises(varve.NotFound):
         list(found)
+
+
+def test_a_freed_name_rests_and_its_versions_go_on(client, ns):
+    old = client.put(f"{ns}/file", b"old").version
+    client._session.change(ns, "DeleteNamespace", {"name": ns}, "")
+    with pytest.raises(varve.Conflict, match="rests"):
+        client.create_namespace(ns)
+    empty = client.create_namespace(ns, reuse=True).head
+    new = client.put(f"{ns}/file", b"new").version
+    assert old < empty < new
+    assert [entry.version for entry in client.log(ns)] == [new]
+    assert [d.path for d in client.diff(f"{ns}@v0")] == ["file"]
+    with pytest.raises(varve.NotFound, match="deleted"):
+        client.read(f"{ns}@v{old}/file")
+    assert [client.create_snapshot(ns, "paper").replayed for _ in range(2)] == [False, True]
 
 
 def test_a_pinned_address_does_not_come_to_mean_a_successor(client, ns):
@@ -77,7 +92,7 @@ def test_a_pinned_address_that_is_kept_serves_as_a_ref_of_its_own_namespace_alon
         at = varve.Address.parse(pinned)
     use(client, at)
     client._session.change(ns, "DeleteNamespace", {"name": ns}, "")
-    client.create_namespace(ns)
+    client.create_namespace(ns, reuse=True)
     client.put(f"{ns}/file", b"new")
     with pytest.raises(varve.NotFound):
         use(client, at)

@@ -38,7 +38,7 @@ func TestALinkToAVersionDoesNotLeadIntoItsNamespacesSuccessor(t *testing.T) {
 	b.follow("Pin")
 
 	must(t, admin.DeleteNamespace(t.Context(), "tiles"))
-	_, err := admin.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 3}})
+	_, err := admin.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Reuse: true, Settings: client.Settings{Protection: "replicated", Copies: 3}})
 	must(t, err)
 	fill("new")
 	wantAll("404")

@@ -270,7 +270,7 @@ func TestALabsKeyThroughItsLife(t *testing.T) {
 
 	t.Log("Rights end with their namespace, and keys outlive a restart.")
 	cluster.Varve("ns", "rm", "tiles", "--yes").OK(t)
-	cluster.Varve("ns", "create", "tiles").OK(t)
+	cluster.Varve("ns", "create", "tiles", "--reuse").OK(t)
 	cluster.Varve("key", "set", "lab-7", "--write", "theirs").OK(t)
 	cluster.StopDev()
 	cluster.StartDev()

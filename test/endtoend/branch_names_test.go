@@ -30,8 +30,13 @@ func TestARepeatedMergeOrDeletionLeavesALaterBranchOfItsNameAlone(t *testing.T) 
 	theirs, id := branch("theirs"), fmt.Sprint("--branch-id=", mine.BranchID)
 
 	var byKey, byID client.Outcome
-	if why := c.Varve("branch", "merge", "varve://tiles@fix", "--key", "job").Fails(t, "invalid"); !strings.Contains(why, "version 1,") {
+	if why := c.Varve("branch", "merge", "varve://tiles@fix", "--key", "job").Fails(t, "invalid"); !strings.Contains(why, "merged as version 1;") {
 		t.Errorf("the refusal of a key alone does not name its version: %s", why)
+	}
+	for _, end := range []string{"merge", "rm"} {
+		if why := c.Varve("branch", end, "varve://tiles@fix").Fails(t, "invalid"); !strings.Contains(why, fmt.Sprintf("ID %d, which is open", theirs.BranchID)) {
+			t.Errorf("the refusal of a name alone does not give the ID: %s", why)
+		}
 	}
 	c.Varve("branch", "merge", "varve://tiles@fix", "--key", "job", id).JSON(t, &byKey)
 	c.Varve("branch", "merge", "varve://tiles@fix", id).JSON(t, &byID)
@@ -43,5 +48,22 @@ func TestARepeatedMergeOrDeletionLeavesALaterBranchOfItsNameAlone(t *testing.T) 
 	var open []client.TransactionInfo
 	if c.Varve("branch", "ls", "tiles").JSON(t, &open); len(open) != 1 || open[0].BranchID != theirs.BranchID || open[0].Changes != 1 {
 		t.Errorf("the branches are %+v, and the later one was %+v", open, theirs)
+	}
+	if merged, err := theirs.Commit(t.Context(), client.PublishOptions{}); err != nil || merged.Version != 2 {
+		t.Errorf("the later branch's own handle got %+v, %v", merged, err)
+	}
+
+	t.Log("A client needs no ID for a branch that it has made itself, and does for another's.")
+	byName := api.Transaction("tiles", "fix")
+	branch("third")
+	if merged, err := byName.Commit(t.Context(), client.PublishOptions{}); err != nil || merged.Version != 3 {
+		t.Errorf("its merge got %+v, %v", merged, err)
+	}
+	branch("fourth")
+	must(t, byName.Abort(t.Context()))
+	c.Varve("branch", "rm", "varve://tiles@fix", fmt.Sprint("--branch-id=", branch("fifth").BranchID)).OK(t)
+	c.Varve("branch", "create", "varve://tiles", "fix").OK(t)
+	if err := byName.Abort(t.Context()); client.Code(err) != client.Invalid {
+		t.Errorf("the deletion of another's branch got %v", err)
 	}
 }

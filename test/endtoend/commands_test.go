@@ -173,6 +173,7 @@ func snapshotsNeverChange(t *testing.T, s shell) {
 	s.wantListing([]string{"a 3 1"}, "~@paper-2027")
 	wantJSON(t, s.run("verify", "~@paper-2027"), object{"version": 1, "files": 1})
 
+	wantJSON(t, s.run("snapshot", "create", "~@v1", "paper-2027"), object{"version": 1})
 	s.run("snapshot", "create", "~", "paper-2027").Fails(t, client.Conflict)
 	s.run("snapshot", "create", "~@v9", "future").Fails(t, client.NotFound)
 	s.put("forged", "~@paper-2027/a").Fails(t, client.Invalid)
@@ -191,7 +192,7 @@ func snapshotsNeverChange(t *testing.T, s shell) {
 	wantFields(t, left[0], object{"name": "paper-2027", "version": 1})
 	s.run("snapshot", "rm", s.namespace, "paper-2027", "--yes").OK(t)
 	s.run("ns", "rm", s.namespace, "--yes").OK(t)
-	s.run("ns", "create", s.namespace).Fails(t, client.Conflict)
+	s.run("ns", "create", s.namespace, "--reuse").Fails(t, client.Conflict)
 }
 
 func namespacesComeAndGo(t *testing.T, s shell) {
@@ -220,11 +221,21 @@ func namespacesComeAndGo(t *testing.T, s shell) {
 		t.Error("a deleted namespace is listed")
 	}
 
-	s.run("ns", "create", s.namespace, "--replicas", "5").OK(t)
+	if why := s.run("ns", "create", s.namespace).Fails(t, client.Conflict); !strings.Contains(why, "--reuse") {
+		t.Errorf("the refusal of a name that rests is %q", why)
+	}
+	origin := uint64(len(s.cluster.Names()) + 2)
+	wantJSON(t, s.run("ns", "create", s.namespace, "--reuse", "--replicas", "5"), object{"head": origin})
 	for i, gateway := range s.cluster.Names() {
 		s.run("--endpoint", s.cluster.Node(gateway).Endpoint, "cat", "~/a").Fails(t, client.NotFound)
-		wantCommit(t, s.put("x", "~/b", "--config", s.cluster.ConfigFor(gateway)), uint64(i+1), false)
+		wantCommit(t, s.put("x", "~/b", "--config", s.cluster.ConfigFor(gateway)), origin+uint64(i+1), false)
 	}
+	s.run("cat", "~@v1/a").Fails(t, client.NotFound)
+	var log []object
+	if s.run("log", "~").JSON(t, &log); len(log) != len(s.cluster.Names()) {
+		t.Errorf("the successor's log is %v", log)
+	}
+	s.run("audit", s.namespace).OK(t)
 	if ns := scene.Describe(t, s.cluster.Client(), s.namespace); len(ns.Replicas) != 5 {
 		t.Errorf("five replicas were asked for: %v", ns.Replicas)
 	}

@@ -148,6 +148,6 @@ func losingHistoryNeedsAYes(t *testing.T, s shell) {
 	set("--keep-versions", "0").Fails(t, client.Invalid)
 	set("--keep-versions", "0", "--keep-for", "0").OK(t)
 	s.run("ns", "rm", s.namespace, "--yes").OK(t)
-	s.run("ns", "create", s.namespace).OK(t)
+	s.run("ns", "create", s.namespace, "--reuse").OK(t)
 	s.run("ns", "rm", s.namespace).OK(t)
 }

@@ -82,7 +82,7 @@ func noListingGoesOnInASuccessor(u user, c *harness.Cluster) {
 	publishEmpty(u, c, "succeeded", "a", "b")
 	pages := secondPages(u, "succeeded")
 	must(u.t, c.Client().DeleteNamespace(u.t.Context(), "succeeded"))
-	u.ok("PUT /succeeded", nil)
+	u.reuse(c, "/succeeded")
 	publishEmpty(u, c, "succeeded", "a", "c")
 	for _, line := range pages {
 		u.want("NoSuchBucket", line, nil)

@@ -1,11 +1,12 @@
 package s3
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -16,9 +17,7 @@ func TestALateAttemptChangesNothingOnceItsCallHasBeenAnswered(t *testing.T) {
 		"absent": aDeleteThatFoundNothingDeletesNothingLater, "refused": aRefusedWriteIsNotAppliedLater, "parts": aRefusedCompletionIsNotAppliedLater,
 		"lost": aLostRefusalDoesNotBindTheNextAttempt, "doubt": aRetryThatCannotSpeakForItsCallSaysPerhaps,
 		"gone": aLateBucketCallTouchesNoOtherNamespace, "kept": aRefusedDeleteBucketErasesNothingLater, "heir": aLateWriteStaysOutOfASuccessor,
-		"again": aRetryGoesOnInASuccessor, "forks": forkedJobsMakeAndDeleteOneBucketInTurn, "forks-late": aLateAttemptIsNotTakenForAForks,
-		"copied": aProxysCopyGoesOnInASuccessor, "crowd": aLateWriteOutlastsTheListOfRetriedCalls, "resent": aResentDeleteBucketSparesTheSuccessor,
-		"left": aLateCreationLeavesSomethingEmpty,
+		"forks-late": aLateAttemptIsNotTakenForAForks, "left": aLateCreationLeavesNothing,
 	})
 }
 
@@ -127,24 +126,31 @@ func (u user) keepVersion(bucket string) string {
 	return bucket + "/a?versionId=" + version
 }
 
-func aLateBucketCallTouchesNoOtherNamespace(u user, _ *harness.Cluster) {
-	var kept string
-	for bucket, code := range map[string]string{"/gone-deleted": "", "/gone-never": "NoSuchBucket"} {
-		if code == "" {
-			u.ok("PUT "+bucket, nil)
-		}
-		u.overtake(2, code, "DELETE "+bucket, nil, func() { u.ok("PUT "+bucket, nil); kept = u.keepVersion(bucket) })
-		u.wantObject(kept, "kept")
+// reuse takes a name that still rests.
+func (u user) reuse(c *harness.Cluster, bucket string) {
+	u.t.Helper()
+	_, err := c.Client().CreateNamespace(u.t.Context(), bucket[1:], client.CreateOptions{Reuse: true})
+	must(u.t, err)
+}
+
+// The buckets that must stay are empty, since any other would refuse to be deleted anyway.
+func aLateBucketCallTouchesNoOtherNamespace(u user, c *harness.Cluster) {
+	for _, attempt := range []int{2, 1} {
+		deleted, never := "/gone-deleted-"+strconv.Itoa(attempt), "/gone-never-"+strconv.Itoa(attempt)
+		u.ok("PUT "+deleted, nil)
+		u.overtake(attempt, "", "DELETE "+deleted, nil, func() { u.reuse(c, deleted) })
+		u.ok("GET "+deleted, nil)
+		u.overtake(attempt, "NoSuchBucket", "DELETE "+never, nil, func() { u.ok("PUT "+never, nil) })
+		u.ok("GET "+never, nil)
 	}
 
 	// Here it is the retry that is late.
 	for bucket, agent := range map[string][]string{"/gone-boto": {"Boto3/1.44", ""}, "/gone-cpp": {"aws-sdk-cpp/1.11.920", "InternalError"}} {
 		u.ok("PUT "+bucket, nil)
 		u.ok("DELETE "+bucket, nil, asAttempt("id", 1, "User-Agent", agent[0])...)
-		u.ok("PUT "+bucket, nil)
-		kept = u.keepVersion(bucket)
+		u.reuse(c, bucket)
 		u.want(agent[1], "DELETE "+bucket, nil, asAttempt("id", 2, "User-Agent", agent[0])...)
-		u.wantObject(kept, "kept")
+		u.ok("GET "+bucket, nil)
 	}
 
 	u.ok("PUT /gone-there", nil)
@@ -163,28 +169,42 @@ func aRefusedDeleteBucketErasesNothingLater(u user, _ *harness.Cluster) {
 	}
 }
 
+// Nothing tells a late copy of these from a new request, whether it has an ID or not.
 func aLateWriteStaysOutOfASuccessor(u user, c *harness.Cluster) {
-	for _, line := range []string{"DELETE /heir/a", "PUT /heir/a"} {
-		u.overtake(2, "", line, nil, func() {
-			u.ok("DELETE /heir/a", nil)
-			forgetHistory(u, c, "heir")
-			for range 2 {
-				u.ok("DELETE /heir", nil)
-				u.ok("PUT /heir", nil)
-			}
-			u.ok("PUT /heir/a", []byte("the successor's"))
-		})
-		u.wantObject("/heir/a", "the successor's")
+	ctx, api := u.t.Context(), c.Client()
+	u.ok("PUT /heir/a", []byte("the predecessor's"))
+	for range 2 {
+		must(u.t, api.DeleteNamespace(ctx, "heir"))
+		u.want("OperationAborted", "PUT /heir", nil)
+		u.want("InternalError", "PUT /heir", nil, asAttempt("id", 2)...)
+		u.reuse(c, "/heir")
 	}
-}
-
-func aRetryGoesOnInASuccessor(u user, c *harness.Cluster) {
-	u.ok("PUT /again/a", nil, asAttempt("id", 1)...)
-	u.ok("DELETE /again/a", nil)
-	forgetHistory(u, c, "again")
-	u.makeAgain("/again")
-	u.ok("PUT /again/a", nil, asAttempt("id", 2)...)
-	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /again/a", nil).status == http.StatusOK, "a write that was applied is applied again in its bucket's successor")
+	u.want("AccessDenied", "DELETE /heir", nil)
+	put := []client.Change{client.Put("a", client.Bytes([]byte("the successor's")))}
+	written, err := api.Publish(ctx, "heir", put, client.PublishOptions{})
+	must(u.t, err)
+	_, err = api.Begin(ctx, "heir", client.BeginOptions{Branch: "fix"})
+	must(u.t, err)
+	for _, bucket := range []string{"/heir", "/heir--fix"} {
+		for code, attempts := range map[string][][]string{
+			"AccessDenied":  {nil, asAttempt("id", 1), asFork(1)},
+			"InternalError": {asAttempt("id", 2), asFork(2)}, // An earlier attempt may have been applied in the predecessor.
+		} {
+			for _, attempt := range attempts {
+				u.want(code, "PUT "+bucket+"/a", []byte("late"), attempt...)
+				u.want(code, "PUT "+bucket+"/b", nil, append(attempt, "X-Amz-Copy-Source", "/heir/a")...)
+				u.want(code, "DELETE "+bucket+"/a", nil, attempt...)
+				u.want(code, "POST "+bucket+"?delete", []byte("<Delete><Object><Key>a</Key></Object></Delete>"), attempt...)
+				u.want(code, "POST "+bucket+"/a?uploads", nil, attempt...)
+			}
+		}
+		u.wantObject(bucket+"/a", "the successor's")
+	}
+	if now := head(u.t, c, "heir"); now != written.Version {
+		u.t.Errorf("the head has moved from %d to %d", written.Version, now)
+	}
+	u.ok("PUT /heir-copy", nil)
+	u.ok("PUT /heir-copy/a", nil, "X-Amz-Copy-Source", "/heir/a")
 }
 
 // asFork is an attempt by the SDK for C++, whose forked processes all have the same IDs.
@@ -192,97 +212,66 @@ func asFork(attempt int) []string {
 	return asAttempt("id", attempt, "User-Agent", "aws-sdk-cpp/1.11.920")
 }
 
-func forkedJobsMakeAndDeleteOneBucketInTurn(u user, c *harness.Cluster) {
-	call := func(line string) answer {
-		if a := u.do(line, nil, asFork(1)...); a.code() != "InternalError" {
-			return a
+// okOnceRested repeats a write until its bucket's name has rested.
+func (u user) okOnceRested(line string, headers ...string) {
+	u.t.Helper()
+	harness.Eventually(u.t, line, func() error {
+		if a := u.do(line, nil, headers...); a.status != http.StatusOK {
+			return errors.New(a.String())
 		}
-		return u.do(line, nil, asFork(2)...)
-	}
-	for job := range 4 {
-		if made := call("PUT /forks-scratch"); made.status != http.StatusOK {
-			u.t.Fatalf("job %d got %v", job, made)
-		}
-		u.keepVersion("/forks-scratch")
-		forgetHistory(u, c, "forks-scratch")
-		deleted := call("DELETE /forks-scratch")
-		if job > 0 {
-			knownbug.Expect(u.t, "s3-forks-delete-a-bucket", deleted.code() == "InternalError", "a forked job cannot delete a bucket of a name that a sibling has deleted")
-			u.ok("DELETE /forks-scratch", nil)
-		}
-		u.want("NoSuchBucket", "GET /forks-scratch", nil)
-	}
+		return nil
+	})
 }
 
-func aLateAttemptIsNotTakenForAForks(u user, _ *harness.Cluster) {
+func TestForkedJobsMakeAndDeleteOneBucketInTurn(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--name-rest", "400ms")
+	u := admin(t, c)
+	for range 4 {
+		u.okOnceRested("PUT /scratch", asFork(1)...)
+		u.keepVersion("/scratch")
+		forgetHistory(u, c, "scratch")
+		u.ok("DELETE /scratch", nil, asFork(1)...)
+		u.want("NoSuchBucket", "GET /scratch", nil)
+	}
+	u.reuse(c, "/scratch")
+	u.okOnceRested("PUT /scratch/a")
+	wantCleanAudit(t, c, "scratch")
+}
+
+func aLateAttemptIsNotTakenForAForks(u user, c *harness.Cluster) {
 	// The first of each is answered, and the others come late. A second 1 is libcurl's own copy.
-	for i, attempts := range [][]int{{1, 1}, {2, 1}, {3, 1, 2}, {3, 2, 1}, {2, 1, 3}} {
+	for i, attempts := range [][]int{{1, 1}, {1, 1, 2}, {2, 1}, {3, 1, 2}, {3, 2, 1}, {2, 1, 3}} {
 		bucket := "/forks-late-" + strconv.Itoa(i)
-		late := func(method string) {
-			for _, attempt := range attempts[1:] {
-				u.want("InternalError", method+bucket, nil, asFork(attempt)...)
-			}
-		}
 		u.ok("PUT "+bucket, nil, asFork(attempts[0])...)
 		u.ok("DELETE "+bucket, nil, asFork(attempts[0])...)
-		late("PUT ")
-		u.want("NoSuchBucket", "GET "+bucket, nil)
-		u.ok("PUT "+bucket, nil)
-		kept := u.keepVersion(bucket)
-		late("DELETE ")
-		u.wantObject(kept, "kept")
-	}
-}
-
-func (u user) makeAgain(bucket string) {
-	u.ok("DELETE "+bucket, nil)
-	u.ok("PUT "+bucket, nil)
-}
-
-func aResentDeleteBucketSparesTheSuccessor(u user, _ *harness.Cluster) {
-	u.ok("PUT /resent-twice", nil)
-	u.ok("DELETE /resent-twice", nil, asFork(1)...) // Its reply is lost, and libcurl sends it again.
-	u.ok("PUT /resent-twice", nil)
-	u.want("InternalError", "DELETE /resent-twice", nil, asFork(1)...)
-	u.want("InternalError", "DELETE /resent-twice", nil, asFork(2)...)
-	u.ok("GET /resent-twice", nil)
-}
-
-func aProxysCopyGoesOnInASuccessor(u user, _ *harness.Cluster) {
-	u.ok("DELETE /copied/a", nil, asAttempt("id", 1)...)
-	u.makeAgain("/copied")
-	u.ok("PUT /copied/a", []byte("the successor's"))
-	u.ok("DELETE /copied/a", nil, asAttempt("id", 1)...)
-	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /copied/a", nil).code() == "NoSuchKey", "a late copy of a first attempt deletes an object of its bucket's successor")
-}
-
-func aLateWriteOutlastsTheListOfRetriedCalls(u user, _ *harness.Cluster) {
-	const calls = 513 // One more than a successor is told of.
-	for i := range calls {
-		u.ok("DELETE /crowd/a", nil, asAttempt(strconv.Itoa(i), 2)...)
-	}
-	u.makeAgain("/crowd")
-	u.ok("PUT /crowd/a", []byte("the successor's"))
-	passed := 0
-	for i := range calls {
-		if u.do("DELETE /crowd/a", nil, asAttempt(strconv.Itoa(i), 1)...).status == http.StatusNoContent {
-			passed++
+		for _, attempt := range attempts[1:] {
+			u.want(map[bool]string{true: "OperationAborted", false: "InternalError"}[attempt == 1], "PUT "+bucket, nil, asFork(attempt)...)
 		}
+		u.want("NoSuchBucket", "GET "+bucket, nil)
+		u.reuse(c, bucket)
+		for _, attempt := range attempts[1:] {
+			u.want("InternalError", "DELETE "+bucket, nil, asFork(attempt)...)
+		}
+		u.ok("GET "+bucket, nil)
 	}
-	if passed > 1 {
-		u.t.Errorf("%d late attempts passed", passed)
-	}
-	knownbug.Expect(u.t, "s3-attempt-in-a-successor", u.do("GET /crowd/a", nil).code() == "NoSuchKey", "a late first attempt deletes an object of its bucket's successor")
 }
 
-func aLateCreationLeavesSomethingEmpty(u user, _ *harness.Cluster) {
-	upload := u.ok("POST /left/a?uploads", nil, asAttempt("id", 2)...).text("UploadId")
-	u.ok("DELETE /left/a?uploadId="+upload, nil)
-	late := u.ok("POST /left/a?uploads", nil, asAttempt("id", 1)...).text("UploadId")
-	knownbug.Expect(u.t, "s3-late-creation", u.ok("GET /left?uploads", nil).text("UploadId") == late, "a late CreateMultipartUpload leaves an upload")
-	u.ok("DELETE /left/a?uploadId="+late, nil)
+func aLateCreationLeavesNothing(u user, _ *harness.Cluster) {
+	for _, attempt := range []int{2, 1} {
+		id := strconv.Itoa(attempt)
+		u.ok("DELETE /left/a?uploadId="+u.ok("POST /left/a?uploads", nil, asAttempt(id, attempt)...).text("UploadId"), nil)
+		u.want("ServiceUnavailable", "POST /left/a?uploads", nil, asAttempt(id, 1)...)
+	}
+	if left := u.ok("GET /left?uploads", nil).text("UploadId"); left != "" {
+		u.t.Errorf("late attempts have left the uploads %s", left)
+	}
+	u.ok("POST /left/a?uploads", nil, asAttempt("1", 2)...) // The answer to the first may have been lost.
+	for range 2 {
+		u.ok("POST /left/a?uploads", nil, asFork(1)...)
+	}
 
 	u.ok("PUT /left-there", nil)
 	u.overtake(1, "", "PUT /left-there", nil, func() { u.ok("DELETE /left-there", nil) })
-	knownbug.Expect(u.t, "s3-late-creation", u.do("GET /left-there", nil).status == http.StatusOK, "a late copy of a CreateBucket brings a deleted bucket back")
+	u.want("NoSuchBucket", "GET /left-there", nil)
 }

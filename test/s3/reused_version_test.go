@@ -9,19 +9,20 @@ import (
 
 func TestAVersionIDOfADeletedBucketFindsNothingInItsSuccessor(t *testing.T) {
 	t.Parallel()
-	c := start(t)
+	c := start(t, "--name-rest", "400ms")
 	u := admin(t, c)
 	u.ok("PUT /other", nil)
 	var ids, uploads []string
 	for _, data := range []string{"first", "second", "third"} {
-		u.ok("PUT /tiles", nil)
+		u.okOnceRested("PUT /tiles")
 		id := u.ok("PUT /tiles/a", []byte(data)).version()
 		upload, _ := u.beginUpload("/tiles/b")
 		for i, old := range ids {
-			for _, read := range []string{"GET /tiles/a?", "GET /tiles--v1/a?", "GET /tiles/a?partNumber=1&", "GET /tiles/a?tagging&"} {
-				u.want("NoSuchVersion", read+"versionId="+old, nil)
+			for _, read := range []string{"GET /tiles/a?", "GET /tiles--" + id + "/a?", "GET /tiles/a?partNumber=1&", "GET /tiles/a?tagging&"} {
+				u.want("Gone", read+"versionId="+old, nil)
 			}
-			u.want("NoSuchVersion", "PUT /other/a", nil, "X-Amz-Copy-Source", "/tiles/a?versionId="+old)
+			u.want("Gone", "PUT /other/a", nil, "X-Amz-Copy-Source", "/tiles/a?versionId="+old)
+			u.want("Gone", "GET /tiles--"+old+"/a", nil)
 			u.want("NotImplemented", "DELETE /tiles/a?versionId="+old, nil)
 			u.want("NoSuchUpload", "PUT "+uploads[i]+"&partNumber=1", nil)
 		}
@@ -30,7 +31,7 @@ func TestAVersionIDOfADeletedBucketFindsNothingInItsSuccessor(t *testing.T) {
 		// Its own IDs work everywhere, and are refs too.
 		copied := u.ok("PUT /other/a", nil, "X-Amz-Copy-Source", "/tiles/a?versionId="+id)
 		read, listed := u.ok("GET /tiles/a?versionId="+id, nil), u.ok("GET /tiles?versions", nil).text("VersionId")
-		if string(read.body) != data || read.version() != id || listed != id || copied.header.Get("X-Amz-Copy-Source-Version-Id") != id || strings.Contains(copied.version(), "_") {
+		if string(read.body) != data || read.version() != id || listed != id || copied.header.Get("X-Amz-Copy-Source-Version-Id") != id || strings.Contains(id, "_") {
 			t.Errorf("%s is read as %v in %s, listed as %s, and copied as %v", id, read, read.version(), listed, copied.header)
 		}
 		if got := u.ok("GET /tiles--"+id+"/a", nil); string(got.body) != data {
@@ -44,7 +45,7 @@ func TestAVersionIDOfADeletedBucketFindsNothingInItsSuccessor(t *testing.T) {
 		u.ok("DELETE "+upload, nil)
 		must(t, c.Client().DeleteNamespace(t.Context(), "tiles"))
 	}
-	u.ok("PUT /tiles", nil)
+	u.okOnceRested("PUT /tiles")
 	u.ok("PUT /tiles/a", nil)
 	u.want("Gone", "GET /tiles--"+ids[1]+"/a", nil)
 }

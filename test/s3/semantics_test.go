@@ -210,7 +210,7 @@ func onlyAnEmptyBucketIsDeleted(u user, c *harness.Cluster) {
 	forgetHistory(u, c, "emptied")
 	u.ok("DELETE /emptied", nil)
 	u.want("NoSuchBucket", "GET /emptied", nil)
-	u.ok("PUT /emptied", nil)
+	u.want("OperationAborted", "PUT /emptied", nil)
 }
 
 func anUploadLivesWhileItsPartsCome(u user, c *harness.Cluster) {

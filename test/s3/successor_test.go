@@ -7,10 +7,10 @@ import (
 
 func TestAListingDoesNotGoOnInItsBucketsSuccessor(t *testing.T) {
 	t.Parallel()
-	c := start(t)
+	c := start(t, "--name-rest", "400ms")
 	u := admin(t, c)
 	fill := func(keys ...string) {
-		u.ok("PUT /tiles", nil)
+		u.okOnceRested("PUT /tiles")
 		for _, key := range keys {
 			u.ok("PUT /tiles/"+key, nil)
 		}

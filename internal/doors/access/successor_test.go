@@ -60,7 +60,7 @@ func (r *racedRoot) apply(command *clusterpb.Command) error {
 
 func (r *racedRoot) create() {
 	r.id++
-	wantCode(r.t, r.apply(&clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: &clusterpb.CreateNamespace{Id: r.id, Name: "tiles"}}}), "")
+	wantCode(r.t, r.apply(&clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: &clusterpb.CreateNamespace{Id: r.id, Name: "tiles", Reuse: true}}}), "")
 }
 
 func (r *racedRoot) called() {

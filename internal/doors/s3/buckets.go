@@ -70,32 +70,23 @@ func (r *request) createBucket() error {
 	if len(configuration.Others) > 0 {
 		return notImplemented("a bucket's %.80s", configuration.Others[0].XMLName.Local)
 	}
-	// The root must hear of a retry that finds the bucket there, or an earlier attempt could bring it back after its deletion.
-	absent := r.checkBucket(r.location)
-	if r.ref != "" || !errs.Is(absent, errs.NotFound) && (absent != nil || !r.isRetry()) {
+	if absent := r.checkBucket(r.location); r.ref != "" || !errs.Is(absent, errs.NotFound) {
 		return absent
 	}
-	if err := r.caller.May(r.ctx, access.Admin, r.namespace); absent == nil && errs.Is(err, errs.Denied) {
-		return nil
-	} else if err != nil {
+	if err := r.caller.May(r.ctx, access.Admin, r.namespace); err != nil {
 		return err
 	}
-	call := r.bucketCall()
-	if call != nil && r.sharesIDs() {
-		// A forked process's retry may make the bucket again. It may not so delete one, since a wrong guess would erase a successor.
-		call.SharedAttempt = r.turnNumber()
-	}
-	switch err := r.gateway.CreateBucket(r.ctx, r.namespace, call); {
-	case errs.Is(err, errs.Conflict) && r.checkBucket(r.location) != nil:
-		r.final = true
-		return refusal(http.StatusConflict, "BucketAlreadyExists", "%s", errs.From(err, "").Message)
-	case errs.Is(err, errs.Conflict):
+	// A late attempt cannot bring a deleted bucket back, since its name rests.
+	_, err := r.gateway.CreateNamespace(r.ctx, &varvepb.CreateNamespaceRequest{Name: r.namespace})
+	switch {
+	case !errs.Is(err, errs.Conflict):
+		return err
+	case r.checkBucket(r.location) == nil:
 		return nil // Another request was first.
-	case err == nil && r.sharesIDs() && errs.Is(r.checkBucket(r.location), errs.NotFound):
-		return errWhoseCall()
-	default:
-		return err
+	case r.gateway.NameRests(r.namespace):
+		return err // This is OperationAborted, as at S3. Tools take the other code for success.
 	}
+	return refusal(http.StatusConflict, "BucketAlreadyExists", "%s", errs.From(err, "").Message)
 }
 
 func (r *request) deleteBucket() error {

@@ -46,10 +46,14 @@ func (r *request) createUpload() error {
 		return err
 	}
 	o.ChecksumAlgorithm = string(algorithm)
+	turn := r.turn()
+	if r.sharesIDs() {
+		turn = nil // Its like may be a forked process's own upload.
+	}
 	id, err := r.gateway.BeginUpload(r.ctx, r.namespace, &pb.Upload{
 		Path: r.key, Transaction: r.ref, ContentType: put.ContentType, Metadata: metadataList(put.Metadata),
 		Object: o, Composite: kind == types.ChecksumTypeComposite,
-	})
+	}, turn)
 	if err != nil {
 		return err
 	}

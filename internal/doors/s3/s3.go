@@ -144,6 +144,9 @@ func (r *request) serve() (err error) {
 	if r.query, err = url.ParseQuery(strings.ReplaceAll(r.URL.RawQuery, ";", "%3B")); err != nil {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		r.ctx = r.gateway.WithUnboundWrite(r.ctx, r.namespace)
+	}
 	if err := r.authenticate(); err != nil {
 		return err
 	}

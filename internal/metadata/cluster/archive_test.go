@@ -53,8 +53,8 @@ func TestDeletedNamespacesDoNotUseUpTheCluster(t *testing.T) {
 	}
 
 	t.Log("What has left the map is still remembered.")
-	r.expect(errs.Conflict, create(105, "cited", 0))
-	r.expect(errs.Conflict, create(102, "gone", 0))
+	r.expect(errs.Conflict, reuse(105, "cited"))
+	r.expect(errs.Conflict, reuse(102, "gone"))
 	r.expect("", bury(102, 7, false))
-	r.expect("", create(105, "gone", 0))
+	r.expect("", reuse(105, "gone"))
 }

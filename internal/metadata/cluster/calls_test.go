@@ -22,13 +22,13 @@ func TestABoundCallIsKeptThroughTheNextSpanAndThenLeavesNoRow(t *testing.T) {
 		kept  bool
 	}{{callSpanEntries - 1, "mine", true}, {2*callSpanEntries - 1, "second", true}, {2 * callSpanEntries, "third", false}} {
 		batch := db.Batch(RootGroup)
-		m.bindCall(batch, step.index, &clusterpb.BindCall{Call: []byte(step.call), Name: "tiles"})
+		m.bindCallAtZero(batch, step.index, &clusterpb.BindCall{Call: []byte(step.call), Name: "tiles"})
 		if err := batch.Commit(); err != nil {
 			t.Fatal(err)
 		}
 		batch.Close()
 		batch = db.Batch(RootGroup)
-		_, found := findCall(batch, step.index, []byte("mine"))
+		_, found := findCall(batch, step.index/callSpanEntries, []byte("mine"))
 		if row := batch.Get(callKey(0, []byte("mine")), &clusterpb.BoundCall{}); found != step.kept || row != step.kept {
 			t.Errorf("%+v: found %v, and its row is there: %v", step, found, row)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -32,6 +33,10 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	if err := m.checkNameFree(batch, create.Name); err != nil {
 		return err
 	}
+	freed := readFreed(batch, create.Name)
+	if freed.RestsUntil > m.state.restClock.GetNow() && !create.Reuse {
+		return errResting(create.Name)
+	}
 	if len(m.state.idsByName) >= maxNamespaces {
 		return m.neverFits("; delete some with `varve ns rm`", "the cluster has %d namespaces, which is the most it can have", maxNamespaces)
 	}
@@ -42,59 +47,23 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	}
 	replicaSet := firstReplicaSet(founders, cmp.Or(create.Replicas, usualSize), m.state.epoch+1)
 	replicaSet.Home = home.GetId()
-	successor := create.MarkSuccessor && m.state.mayHaveGiven(create.Name)
 	delta := &clusterpb.Delta{}
 	if len(m.state.namespaces) >= maxNamespaces {
-		if create.MarkOldSuccessors && m.state.archivedEpoch == 0 {
+		if (create.MarkOldSuccessors || m.state.level >= level.One) && m.state.archivedEpoch == 0 {
 			delta.Namespaces, delta.SuccessorsMarked = m.state.markOldSuccessors(), true
 		}
 		delta.ArchivedEpoch = m.archive(batch)
 	}
-	retried := takeRetried(batch, create.Name)
-	if len(retried) > 0 {
-		delta.Namespaces = append(delta.Namespaces, m.state.dropOldRetried(len(retried))...)
-	}
-	delta.Namespaces = append(delta.Namespaces, &clusterpb.Namespace{
+	ns := &clusterpb.Namespace{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
-		Successor: successor, Retried: retried,
-	})
+		Origin: freed.Origin, RestsUntil: freed.RestsUntil,
+	}
+	if m.state.level == level.Zero {
+		m.inheritAtZero(batch, create, ns, delta)
+	}
+	delta.Namespaces = append(delta.Namespaces, ns)
 	m.change(batch, delta)
 	return nil
-}
-
-// markOldSuccessors returns new records for the live namespaces that only a tombstone shows to be successors.
-func (m *Map) markOldSuccessors() (marked []*clusterpb.Namespace) {
-	used := map[string]bool{}
-	for _, ns := range m.namespaces {
-		used[ns.Name] = used[ns.Name] || ns.Tombstone != nil
-	}
-	for _, ns := range m.namespaces {
-		if ns.Tombstone == nil && !ns.Successor && used[ns.Name] {
-			ns = ns.CloneVT()
-			ns.Successor, marked = true, append(marked, ns)
-		}
-	}
-	return marked
-}
-
-// mayHaveGiven is true of any name once there is an archive, which cannot be searched by name.
-func (m *Map) mayHaveGiven(name string) bool {
-	return m.archivedEpoch != 0 || slices.ContainsFunc(m.namespaces, func(ns *clusterpb.Namespace) bool { return ns.Name == name })
-}
-
-// IsOldSuccessor reports whether a record without the mark may be of a namespace that took a used name under format 2.10. Its
-// predecessor's tombstone shows that, and then a later record. If an older build has archived tombstones, nothing rules it out.
-func (m *Map) IsOldSuccessor(ns *clusterpb.Namespace) bool {
-	if ns == nil || ns.Successor {
-		return false
-	}
-	// The record may be from an earlier map than this.
-	if now := m.NamespaceByID(ns.Id); now.GetSuccessor() || m.archivedEpoch != 0 && (!m.successorsMarked || now == nil) {
-		return true
-	}
-	return slices.ContainsFunc(m.namespaces, func(other *clusterpb.Namespace) bool {
-		return other.Tombstone != nil && other.Epoch < ns.Epoch && other.Name == ns.Name && other.Id != ns.Id
-	})
 }
 
 func (m *Machine) checkNameFree(batch *tables.Batch, name string) *errs.Error {
@@ -120,8 +89,15 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 	}
 	deleted := known.CloneVT()
 	deleted.Tombstone, deleted.ReplicaSet, deleted.Retried = deletion.Tombstone, nil, nil
-	leaveRetried(batch, known.Name, slices.Concat(deletion.Retried, known.Retried))
-	m.change(batch, &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{deleted}, Keys: m.state.withoutGrants(known.Name)})
+	delta := &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{deleted}, Keys: m.state.withoutGrants(known.Name)}
+	if m.state.level == level.Zero {
+		leaveRetried(batch, known.Name, slices.Concat(deletion.Retried, known.Retried))
+	} else {
+		delta.RestClock = m.state.beginRest()
+		deleted.RestsUntil = delta.RestClock.Until
+		free(batch, known.Name, deletion.LastVersion, deleted.RestsUntil)
+	}
+	m.change(batch, delta)
 	return nil
 }
 

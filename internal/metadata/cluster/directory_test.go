@@ -21,9 +21,9 @@ func TestANameIsFreeAgainAfterDeletionUnlessItIsRetired(t *testing.T) {
 	if m := r.cache.Map(); m.Namespace("tiles") != nil || m.NamespaceByID(100).Tombstone.GetSealIndex() != 7 {
 		t.Fatalf("a late creation brought the namespace back: %v", m.Namespaces())
 	}
-	r.expect("", create(101, "tiles", 0))
+	r.expect("", reuse(101, "tiles"))
 	r.expect("", bury(101, 9, true))
-	r.expect(errs.Conflict, create(102, "tiles", 0))
+	r.expect(errs.Conflict, reuse(102, "tiles"))
 }
 
 func TestTheNumberOfReplicasFollowsTheMembersAndNeverTheirHealth(t *testing.T) {

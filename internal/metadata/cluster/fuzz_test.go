@@ -26,7 +26,7 @@ func (r *root) scripted(s *fuzztest.Script, kind byte) *clusterpb.Command {
 	case 1:
 		return r.mark(node.Id, choice%2 == 0)
 	case 2:
-		return create(100+m.Epoch(), fmt.Sprint("tiles", choice%3), 0)
+		return reuse(100+m.Epoch(), fmt.Sprint("tiles", choice%3))
 	case 3:
 		return bury(group, 9, choice%2 == 0)
 	case 4:
@@ -127,7 +127,7 @@ func FuzzMapDeltas(f *testing.F) {
 	old := r.cache.Map()
 	r.grow(7, "abc")
 	r.expect("", bury(100, 1, false))
-	r.expect("", create(101, "tiles", 0))
+	r.expect("", reuse(101, "tiles"))
 	r.expect("", r.mark(2, true))
 	f.Add([]byte{}, []byte{})
 	f.Add([]byte{1, 1, 0}, fuzztest.Encode(old.Since(3)))

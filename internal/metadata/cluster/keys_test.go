@@ -70,7 +70,7 @@ func TestANamespaceIsNotPublicByTheWordOfItsNamesLastOwner(t *testing.T) {
 	late := r.granting(cluster.Anonymous, "tiles", varvepb.Right_READ)
 	r.expect("", bury(7, 1, false))
 	r.expect(errs.Conflict, late)
-	r.expect("", create(8, "tiles", 0))
+	r.expect("", reuse(8, "tiles"))
 	r.expect(errs.Conflict, late)
 	if r.cache.Map().Public("tiles") {
 		t.Error("the next owner's namespace is public")

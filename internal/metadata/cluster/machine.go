@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,8 +22,9 @@ const (
 	homeTable      = 'o' // home ID → Home
 	archiveTable   = 'a' // namespace ID → Namespace, whose tombstone has left the map
 	retiredTable   = 'r' // name → Tombstone, for those of them whose names are retired
-	callTable      = 'c' // span of the log, name of a call → BoundCall
-	retriedTable   = 'f' // name → Namespace with only `retried`, until the name is given again
+	callTable      = 'c' // span, name of a call → BoundCall
+	freedTable     = 'u' // name → FreedName
+	retriedTable   = 'f' // at level 0: name → Namespace with only `retried`, until the name is given again
 )
 
 func nodeKey(id uint32) []byte      { return binary.BigEndian.AppendUint32([]byte{nodeTable}, id) }
@@ -119,14 +121,19 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, encoded []byte) any {
 		batch.Fail(fmt.Errorf("entry %d: %w", index, err))
 		return result
 	} else if command.Level > m.state.level {
+		if m.state.level == level.Zero {
+			m.leaveLevelZero(batch)
+		}
 		m.change(batch, &clusterpb.Delta{Level: command.Level})
 	}
 	switch {
 	case result.Error != nil:
-	case command.GetBindCall() != nil:
-		result.Bound = m.bindCall(batch, index, command.GetBindCall())
-	case len(command.GetCreateNamespace().GetCall()) > 0:
+	case m.state.level == level.Zero && command.GetBindCall() != nil:
+		result.Bound = m.bindCallAtZero(batch, index, command.GetBindCall())
+	case m.state.level == level.Zero && len(command.GetCreateNamespace().GetCall()) > 0:
 		result.Error = m.createOnce(batch, index, command.GetCreateNamespace())
+	case command.GetBindCall() != nil:
+		result.Bound = m.bindCall(batch, command.GetBindCall())
 	default:
 		result.Disk, result.Error = m.run(batch, command)
 	}
@@ -151,6 +158,9 @@ func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*cluster
 	case *clusterpb.Command_ChangeReplicas:
 		m.changeReplicas(batch, op.ChangeReplicas)
 		return nil, nil
+	case *clusterpb.Command_Tick:
+		m.tick(batch, op.Tick)
+		return nil, nil
 	}
 	return nil, errs.New(errs.Invalid, "the root does not know the command")
 }
@@ -160,7 +170,7 @@ func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 	delta.ClusterId, delta.Epoch = m.state.clusterID, m.state.epoch+1
 	delta.Since, delta.ArchivedEpoch = m.state.epoch, max(delta.ArchivedEpoch, m.state.archivedEpoch)
 	delta.SuccessorsMarked = delta.SuccessorsMarked || m.state.successorsMarked
-	delta.Level = max(delta.Level, m.state.level)
+	delta.Level, delta.RestClock = max(delta.Level, m.state.level), cmp.Or(delta.RestClock, m.state.restClock)
 	if len(delta.Root) == 0 {
 		delta.Root, delta.RootReplicaSet = m.state.root, m.state.rootReplicaSet
 	}
@@ -189,7 +199,7 @@ func sameFate(a, b *clusterpb.Node) bool {
 func write(batch *tables.Batch, delta *clusterpb.Delta) {
 	batch.Put([]byte{headTable}, &clusterpb.Delta{
 		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet, ArchivedEpoch: delta.ArchivedEpoch,
-		SuccessorsMarked: delta.SuccessorsMarked, Level: delta.Level,
+		SuccessorsMarked: delta.SuccessorsMarked, Level: delta.Level, RestClock: delta.RestClock,
 	})
 	for _, node := range delta.Nodes {
 		batch.Put(nodeKey(node.Id), node)

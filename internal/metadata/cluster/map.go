@@ -40,6 +40,7 @@ type Map struct {
 	archivedEpoch uint64
 	// successorsMarked says that no namespace needs the archive to be known as a successor.
 	successorsMarked bool
+	restClock        *clusterpb.RestClock
 
 	keys []*clusterpb.Key
 
@@ -146,7 +147,7 @@ func findNamespace(sorted []*clusterpb.Namespace, id uint64) (int, bool) {
 // Since returns what brings a map at that epoch up to this one. Since(0) is the whole map.
 func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 	delta := &clusterpb.Delta{
-		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch, Level: m.level,
+		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch, Level: m.level, RestClock: m.restClock,
 		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch, SuccessorsMarked: m.successorsMarked,
 	}
 	for _, node := range m.nodes {
@@ -176,6 +177,7 @@ func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 func (m *Map) with(delta *clusterpb.Delta) *Map {
 	next := *m
 	next.clusterID, next.epoch, next.level = delta.GetClusterId(), delta.GetEpoch(), max(m.level, delta.GetLevel())
+	next.restClock = cmp.Or(delta.GetRestClock(), m.restClock)
 	if len(delta.GetRoot()) > 0 {
 		next.root, next.rootReplicaSet = delta.Root, delta.RootReplicaSet
 	}

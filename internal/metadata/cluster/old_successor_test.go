@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
 
 // Entries of format 2.10 do not ask for the mark, and the S3 door takes bare version IDs for any bucket that is not known as a successor.
 func TestASuccessorFromAnOlderBuildIsStillKnownOnceItsPredecessorIsArchived(t *testing.T) {
 	for _, archivedByOlderBuild := range []bool{false, true} {
-		r := newRoot(t)
+		r := newRootAt(t, level.Zero)
 		r.expect("", create(100, "tiles", 0))
 		r.expect("", bury(100, 7, false))
 		r.expect("", create(101, "tiles", 0))

@@ -3,10 +3,12 @@ package cluster_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
 
 func TestANamespaceIsASuccessorIfItsNameWasGivenBeforeAndItsEntryAsks(t *testing.T) {
-	r := newRoot(t)
+	r := newRootAt(t, level.Zero)
 	for i, c := range []struct {
 		name        string
 		asks, wants bool
@@ -24,7 +26,7 @@ func TestANamespaceIsASuccessorIfItsNameWasGivenBeforeAndItsEntryAsks(t *testing
 
 func TestSuccessorsInheritRetriedCallsAndTheOldestListsMakeRoom(t *testing.T) {
 	const successors, listBytes, lists = 20, 6 << 10, 16
-	r := newRoot(t)
+	r := newRootAt(t, level.Zero)
 	for i := range uint64(successors) {
 		name, deletion := fmt.Sprint("tiles-", i), bury(100+i, 7, false)
 		deletion.GetDeleteNamespace().Retried = make([]byte, 2*listBytes)

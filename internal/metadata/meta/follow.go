@@ -62,7 +62,7 @@ func (s *Server) follow(ctx context.Context, m *cluster.Map, ns *clusterpb.Names
 	if !mine {
 		return nil
 	}
-	return s.host.Found(ns.Id, founders, func(batch *tables.Batch) { namespace.Seed(batch, ns.FirstSettings) })
+	return s.host.Found(ns.Id, founders, func(batch *tables.Batch) { namespace.SeedAt(batch, ns.FirstSettings, ns.Origin) })
 }
 
 // followReplicas makes only a learner anew. A replica that has come further had rows, so if it is not here it is lost.

@@ -16,7 +16,7 @@ const removalPatience = 2 * time.Second
 func (s *Server) finishRemoval(ctx context.Context, r *replica) {
 	now, root := r.now(), NewClient(s.net, s.maps)
 	deletion := &clusterpb.DeleteNamespace{Id: r.group, Tombstone: &clusterpb.Tombstone{SealIndex: now.SealIndex, NameRetired: now.HadSnapshot}}
-	deletion.Retried = []byte(now.Retried)
+	deletion.LastVersion = now.Head
 	for {
 		if sleep(ctx, removalPatience); ctx.Err() != nil || s.replica(r.group) != r || s.maps.Map().NamespaceByID(r.group).GetTombstone() != nil {
 			return

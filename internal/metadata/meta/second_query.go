@@ -212,7 +212,6 @@ func sumOfAnswer(answer *pb.Answer) uint64 {
 // and what else can change under a version.
 func sumOfFixed(answer *pb.Answer) uint64 {
 	answer = substance(answer)
-	answer.KeepsName = false
 	if found := answer.Located; found != nil {
 		found.Expires, found.Fallbacks = false, nil
 		for _, place := range found.Places {

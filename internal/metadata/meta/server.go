@@ -56,6 +56,8 @@ type Config struct {
 	// So are Recovering and Directory.
 	Recovering bool
 	Directory  consensus.Directory
+	// NameRest is how long a deleted namespace's name rests. 0 means two hours.
+	NameRest time.Duration
 	// Withdrawals are those of the process's earlier Servers, or nil.
 	Withdrawals *Withdrawals
 }
@@ -121,6 +123,7 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(func() { s.followDirectory(ctx) })
 	s.running.Go(func() { s.secondMaps(ctx) })
 	s.running.Go(func() { s.dropArchived(ctx) })
+	s.running.Go(func() { s.countRest(ctx, cmp.Or(c.NameRest, defaultNameRest)) })
 	s.running.Go(func() { s.lead(ctx) })
 	s.running.Go(s.room.keepWatch)
 	for range queryWorkers {

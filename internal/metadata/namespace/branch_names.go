@@ -8,12 +8,16 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A branch's name can be given again, so a merge or a deletion that is repeated may meet a later branch. Two things say which
-// one it means: the branch's ID, which is its lease, and an idempotency key, which remembers the name that it was answered for.
+// A branch's name can be given again, so a merge or a deletion that is repeated may meet a later branch. The branch's ID, which is
+// its lease, says which one it means. For a day after a branch has ended, no later one is ended without that. From then on the name
+// means whoever has it now. An idempotency key remembers the names that it was answered for, so that its refusal can say so.
+
+const branchRestMs = 24 * 3600_000
 
 // maxBranchesOfKey bounds a key's row, for a job that names its branch anew in each run.
 const maxBranchesOfKey = 16
@@ -22,11 +26,60 @@ func formerFateKey(name string, id uint64) []byte {
 	return textKey(tableFates, fmt.Sprintf("%s#%d", name, id))
 }
 
+// previousFateKey is that of the branch before the name's last.
+func previousFateKey(name string) []byte { return formerFateKey(name, 0) }
+
+// noteEnd completes the fate of a branch.
+func (s step) noteEnd(fate *pb.Fate, id uint64) {
+	if fate.BranchId = id; s.header.Level >= level.One {
+		fate.RestsUntilMs = s.header.LoggedMs + branchRestMs
+	}
+}
+
 // keepFormerFate comes before a name is given again.
 func (s step) keepFormerFate(name string) {
-	if fate := (&pb.Fate{}); s.tellsBranchesApart && s.rows.Get(textKey(tableFates, name), fate) && fate.BranchId != 0 {
+	fate := &pb.Fate{}
+	if !s.tellsBranchesApart || !s.rows.Get(textKey(tableFates, name), fate) {
+		return
+	}
+	if fate.BranchId != 0 {
 		s.batch.Put(formerFateKey(name, fate.BranchId), fate)
 	}
+	if s.header.Level >= level.One {
+		// One that ended at level 0 may have done so just now.
+		fate.RestsUntilMs = cmp.Or(fate.RestsUntilMs, s.header.LoggedMs+branchRestMs)
+		s.batch.Put(previousFateKey(name), fate)
+	}
+}
+
+// checkMeant refuses a merge or a deletion that gives only a name, while it may be a repeat of one that ended an earlier branch.
+// The fate is that of the name's last branch.
+func (s step) checkMeant(name string, id uint64, fate *pb.Fate) error {
+	earlier := &pb.Fate{}
+	if id != 0 || s.header.Level < level.One || !names.IsName(name) ||
+		!s.rows.Get(previousFateKey(name), earlier) || earlier.RestsUntilMs <= s.header.LoggedMs {
+		return nil
+	}
+	return errs.New(errs.Invalid, "the name %q has been given again within a day, so say which branch is meant, with --branch-id or branch_id: "+
+		"%s, or the earlier %s; nothing was applied", name, describeFate(fate), describeFate(earlier))
+}
+
+// keyMerged reports whether a merge's key has the version of that branch, so that the answer is the same whichever it means.
+func (s step) keyMerged(options *varvepb.CommitOptions, fate *pb.Fate) bool {
+	used := &pb.Key{}
+	return fate.Version != 0 && s.rows.Get(textKey(tableKeys, options.GetIdempotencyKey()), used) && used.Version == fate.Version
+}
+
+func describeFate(fate *pb.Fate) string {
+	switch {
+	case fate.Lease != 0:
+		return fmt.Sprintf("ID %d, which is open", fate.Lease)
+	case fate.BranchId == 0:
+		return "one, which had no ID"
+	case fate.Version != 0:
+		return fmt.Sprintf("ID %d, merged as version %d", fate.BranchId, fate.Version)
+	}
+	return fmt.Sprintf("ID %d, deleted", fate.BranchId)
 }
 
 // fateMeant is readFate for a request that may give a branch's ID.
@@ -64,16 +117,22 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 			return failed(errs.New(errs.Invalid, "the idempotency key %q was answered with version %d, for an earlier branch %q; "+
 				"the branch that is now open under that name has not been merged", key, used.Version, name))
 		}
-		if len(options.KeyDigest) > 0 {
+		if s.header.Level >= level.One {
+			return failed(errOtherBranch(key, used.Version, name))
+		} else if len(options.KeyDigest) > 0 {
 			return s.replay(key, compared(options, nil))
 		}
 		return replayed(used.Version)
 	case fate.Lease != 0:
 		return nil
 	case fate.Version != 0 || fate.Error != nil:
-		return failed(errs.New(errs.Invalid, "the idempotency key %q made version %d, but not of this branch %q, which has ended", key, used.Version, name))
+		return failed(errOtherBranch(key, used.Version, name))
 	}
 	return nil
+}
+
+func errOtherBranch(key string, version uint64, name string) error {
+	return errs.New(errs.Invalid, "the idempotency key %q made version %d, but not of this branch %q, which has ended", key, version, name)
 }
 
 // isRerun reports whether a branch is open and holds just what the key has published, as when a whole job runs again. Its merge ends it.

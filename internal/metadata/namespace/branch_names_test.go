@@ -1,12 +1,14 @@
 package namespace
 
 import (
+	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -46,25 +48,30 @@ func (b *rig) wantReplay(result *pb.Result, version uint64) {
 	}
 }
 
-// wantKeysVersion expects version 1: as a replay, or in a refusal if the later branch is open, since it may be the one that is meant.
-func (b *rig) wantKeysVersion(result *pb.Result) {
+// wantKeysVersion repeats a keyed merge that got version 1. By the key alone it may mean the later branch, and is refused with that version.
+func (b *rig) wantKeysVersion(key string, id uint64) {
 	b.t.Helper()
-	if b.locate("work", "theirs").Error != nil {
-		b.wantReplay(result, 1)
-	} else if b.wantCode(result.Error, errs.Invalid); !strings.Contains(result.Error.Message, "version 1,") || strings.Contains(result.Error.Message, "new key") {
-		b.t.Fatalf("the refusal is %v", result.Error)
+	for range 2 {
+		refusal := b.mergeAs(key, 0).Error
+		if b.wantCode(refusal, errs.Invalid); !regexp.MustCompile(`version 1[,;]`).MatchString(refusal.Message) || strings.Contains(refusal.Message, "new key") {
+			b.t.Fatalf("the refusal is %v", refusal)
+		}
+		b.wantReplay(b.mergeAs(key, id), 1)
+		b.nowMs += branchRestMs
 	}
 }
 
 // eachLaterBranch runs a test for each thing that can become of the next branch of the name. That must be left
 // alone, beside so many files that the test itself has merged.
 func eachLaterBranch(t *testing.T, files uint64, test func(b *rig, later func())) {
-	for fate, end := range map[string]func(*rig){
-		"open": func(*rig) {}, "merged": func(b *rig) { b.wantCode(b.mergeAs("", 0).Error, "") }, "deleted": func(b *rig) { b.deleteBranch(0) },
+	for fate, end := range map[string]func(b *rig, id uint64){
+		"open":    func(*rig, uint64) {},
+		"merged":  func(b *rig, id uint64) { b.wantCode(b.mergeAs("", id).Error, "") },
+		"deleted": func(b *rig, id uint64) { b.wantCode(b.deleteBranch(id).Error, "") },
 	} {
 		t.Run(fate, func(t *testing.T) {
 			b := newRig(t)
-			test(b, func() { b.branchWith("theirs"); end(b); b.restart() })
+			test(b, func() { end(b, b.branchWith("theirs")); b.restart() })
 			want := files
 			if fate == "merged" {
 				want++
@@ -79,22 +86,22 @@ func eachLaterBranch(t *testing.T, files uint64, test func(b *rig, later func())
 func TestAKeyedMergeIsRepeatedWhateverHasBecomeOfItsName(t *testing.T) {
 	for _, work := range []int{pieceWork, 1} { // The second makes it a large merge.
 		eachLaterBranch(t, 2, func(b *rig, later func()) {
-			b.branchWith("a", "b")
+			id := b.branchWith("a", "b")
 			b.machine.pieceWork = work
 			b.wantVersion(b.mergeAs("job", 0), 1)
 			later()
-			b.wantKeysVersion(b.mergeAs("job", 0))
+			b.wantKeysVersion("job", id)
 		})
 	}
 }
 
 func TestAKeyKeepsToAVersionThatItsMergeOnlyFound(t *testing.T) {
 	eachLaterBranch(t, 1, func(b *rig, later func()) {
-		b.branchWith("a")
+		id := b.branchWith("a")
 		b.wantVersion(b.mergeAs("", 0), 1)
 		b.wantReplay(b.mergeAs("job", 0), 1)
 		later()
-		b.wantKeysVersion(b.mergeAs("job", 0))
+		b.wantKeysVersion("job", id)
 	})
 }
 
@@ -114,17 +121,6 @@ func TestAKeyedMergeDoesNotSucceedAndLeaveItsNamesBranchOpen(t *testing.T) {
 			b.wantVersion(b.mergeAs("its own", id), 2)
 		})
 	}
-}
-
-func TestAKeyAloneCannotTellARepeatFromALaterBranchsMerge(t *testing.T) {
-	b := newRig(t)
-	b.branchWith("a")
-	b.wantVersion(b.mergeAs("job", 0), 1)
-	b.branchWith("theirs")
-	refused := b.mergeAs("job", 0).Error.GetCode() == errs.Invalid
-	knownbug.Expect(t, "branch-by-key-alone", refused, "a repeat is refused while a later branch is open")
-	b.wantVersion(b.deleteBranch(0), 0)
-	knownbug.Expect(t, "branch-by-key-alone", b.mergeAs("job", 0).Outcome.GetVersion() == 1, "a key that is used again for a deleted branch gets its old version")
 }
 
 func TestAMergeOrADeletionWithAnIDKeepsToItsBranch(t *testing.T) {
@@ -147,7 +143,7 @@ func TestAJobThatRunsAgainEndsItsBranchOnlyIfThatHoldsTheSame(t *testing.T) {
 	b := newRig(t)
 	b.branchWith("a")
 	b.wantVersion(b.mergeAs("job", 0), 1)
-	b.branchWith("a")
+	b.wantReplay(b.mergeAs("job", b.branchWith("a")), 1)
 	b.wantReplay(b.mergeAs("job", 0), 1)
 	other := b.branchWith("other")
 	b.wantCode(b.mergeAs("job", other).Error, errs.Invalid)
@@ -161,18 +157,48 @@ func TestAKeyThatKnowsNoBranchGivesNoOtherBranchItsVersion(t *testing.T) {
 	old := b.entry(b.merging("job", 0))
 	old.TellsBranchesApart = false
 	b.wantVersion(b.applyEntry(fuzztest.Encode(old)), 1)
-	b.branchWith("theirs")
-	b.wantVersion(b.merge(), 2)
+	b.wantVersion(b.mergeAs("", b.branchWith("theirs")), 2)
+	b.nowMs += branchRestMs
 	b.wantCode(b.mergeAs("job", 0).Error, errs.Invalid)
 }
 
-func TestAMergeOrADeletionByNameAloneIsRepeatedOnALaterBranch(t *testing.T) {
+func TestAMergeOrADeletionByNameAloneLeavesALaterBranchAlone(t *testing.T) {
+	eachLaterBranch(t, 1, func(b *rig, later func()) {
+		mine := b.branchWith("a")
+		b.wantVersion(b.mergeAs("", 0), 1)
+		b.wantReplay(b.mergeAs("", 0), 1)
+		later()
+		b.nowMs += branchRestMs - 1
+		for _, refusal := range []*errs.Error{b.mergeAs("", 0).Error, b.mergeAs("a new key", 0).Error, b.deleteBranch(0).Error} {
+			if b.wantCode(refusal, errs.Invalid); !strings.Contains(refusal.Message, fmt.Sprintf("ID %d, merged as version 1", mine)) {
+				t.Fatalf("the refusal is %v", refusal)
+			}
+		}
+	})
+}
+
+func TestALaterBranchNeedsItsIDUntilADayAfterTheEarlierHasEnded(t *testing.T) {
 	b := newRig(t)
 	b.branchWith("a")
-	b.wantVersion(b.mergeAs("", 0), 1)
-	b.branchWith("theirs")
-	merged := b.mergeAs("", 0).Outcome.GetVersion() == 2
-	b.branchWith("a third's")
+	b.nowMs += 2 * branchRestMs
 	b.wantVersion(b.deleteBranch(0), 0)
-	knownbug.Expect(t, "branch-by-name-alone", merged && b.locate("work", "a third's").Error != nil, "the repeats merged and deleted later branches")
+	b.nowMs += branchRestMs - 1
+	id := b.branchWith("b")
+	if refusal := b.mergeAs("", 0).Error; !strings.Contains(refusal.GetMessage(), fmt.Sprintf("ID %d, which is open", id)) {
+		t.Fatalf("the refusal is %v", refusal)
+	}
+	b.nowMs++
+	b.wantVersion(b.mergeAs("", 0), 1)
+}
+
+func TestABranchThatEndedAtLevelZeroRestsOnceItsNameIsGivenAgain(t *testing.T) {
+	b := newRigAt(t, level.Zero)
+	for range 2 {
+		b.branchWith("a")
+		b.wantVersion(b.deleteBranch(0), 0)
+	}
+	b.level, b.nowMs = level.One, 2*branchRestMs
+	id := b.branchWith("theirs")
+	b.wantCode(b.deleteBranch(0).Error, errs.Invalid)
+	b.wantVersion(b.mergeAs("", id), 1)
 }

@@ -1,11 +1,11 @@
 package namespace
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -120,8 +120,7 @@ func turnsKey(span uint64, turn *pb.Turn) []byte {
 	return callKey(span, turn.GetName(), []byte("turns"))
 }
 
-// The calls that were retried also have rows that lie together, so that a seal can list them for the name's next owner. Each is
-// listed as half of a digest, and the number of its latest attempt.
+// At level 0 the calls that were retried also have rows that lie together, which a seal lists. Nothing reads the list any more.
 const (
 	halfBytes    = NonceBytes / 2
 	retriedBytes = halfBytes + 4
@@ -135,7 +134,7 @@ func retriedPrefix(span uint64) []byte {
 func halfOf(turn *pb.Turn) []byte { return digestOf(turn.GetName())[:halfBytes] }
 
 func (s step) noteRetry(turn *pb.Turn) {
-	if turn.GetNumber() > 1 {
+	if s.header.Level == level.Zero && turn.GetNumber() > 1 {
 		key, row := append(retriedPrefix(s.header.LoggedMs/callSpanMs), halfOf(turn)...), &pb.Key{}
 		s.rows.Get(key, row)
 		s.batch.Put(key, &pb.Key{Fenced: max(row.Fenced, turn.Number)})
@@ -155,19 +154,6 @@ func (s step) listRetried() (list []byte) {
 		rows.Close()
 	}
 	return list
-}
-
-// CheckTurn refuses an attempt whose call has come as far in an earlier namespace, which left that list. The turn may be nil.
-func CheckTurn(retried []byte, turn *pb.Turn) error {
-	if len(retried) == 0 || turn == nil {
-		return nil
-	}
-	for half := halfOf(turn); len(retried) >= retriedBytes; retried = retried[retriedBytes:] {
-		if bytes.HasPrefix(retried, half) && turn.Number <= binary.BigEndian.Uint32(retried[halfBytes:]) {
-			return errFenced()
-		}
-	}
-	return nil
 }
 
 // forgetCalls follows a step of logged time.

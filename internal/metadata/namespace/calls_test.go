@@ -86,8 +86,4 @@ func TestAFenceStopsAnAttemptThatHasSpilledAlreadyAndOutlastsItsSpan(t *testing.
 	if b.wantVersion(attempt(3, ""), 1); !fence(4) {
 		t.Error("a fence that came too late does not say so")
 	}
-	retried := b.apply(&pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{}}}).Header.Retried
-	if CheckTurn(retried, turn(4)) == nil || CheckTurn(retried, turn(5)) != nil || CheckTurn(retried, &pb.Turn{Name: []byte("another's"), Number: 1}) != nil {
-		t.Errorf("the seal has left %x", retried)
-	}
 }

@@ -19,9 +19,9 @@ func later(ms, byMs uint64) uint64 { return ms + min(byMs, never-ms) }
 func collectionDueMs(h *pb.Header) uint64 {
 	switch {
 	case h.CleanupsDone < h.CleanupsMade || h.FatesForgotten < h.FatesOld,
-		h.Oldest > 0 && !bytes.Equal(h.DisposedTo, numberKey(tableVersions, h.Oldest+1)),
-		h.Oldest > 0 && !bytes.Equal(h.ForgottenTo, numberKey(tableVersions, h.Oldest)),
-		h.Oldest > 0 && !bytes.Equal(h.UntracedTo, firstUsefulTrace(h)):
+		h.Oldest > h.Origin && !bytes.Equal(h.DisposedTo, numberKey(tableVersions, h.Oldest+1)),
+		h.Oldest > h.Origin && !bytes.Equal(h.ForgottenTo, numberKey(tableVersions, h.Oldest)),
+		h.Oldest > h.Origin && !bytes.Equal(h.UntracedTo, firstUsefulTrace(h)):
 		return 0
 	case h.Oldest < expiryLimit(h):
 		return min(h.NextExpiryMs, keysDueMs(h))

@@ -29,7 +29,7 @@ func (t tree) log(q *pb.Log) (*varvepb.LogResponse, error) {
 	}
 	page, limit := &varvepb.LogResponse{}, min(cmp.Or(int(q.GetLimit()), defaultPageEntries), maxPageEntries)
 	first := min(t.at, cmp.Or(q.GetFrom(), t.at))
-	for version := first; version > 0 && (version >= t.header.Oldest || version == t.at); {
+	for version := first; version > t.header.Origin && (version >= t.header.Oldest || version == t.at); {
 		if len(page.Entries) == limit || spent(t.rows) && version != first {
 			page.Next = version
 			break

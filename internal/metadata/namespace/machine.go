@@ -51,8 +51,11 @@ type Machine struct {
 
 // Seed writes the rows that a namespace starts with. Its founders may do so under different builds, so these never change:
 // they are of level 0, and the first entry raises that.
-func Seed(batch *tables.Batch, settings *varvepb.Settings) {
-	batch.Put(tableKey(tableHeader), &pb.Header{Settings: settings})
+func Seed(batch *tables.Batch, settings *varvepb.Settings) { SeedAt(batch, settings, 0) }
+
+// SeedAt is Seed for a namespace whose empty version has that number. The root gives one other than 0 only above level 0.
+func SeedAt(batch *tables.Batch, settings *varvepb.Settings, origin uint64) {
+	batch.Put(tableKey(tableHeader), &pb.Header{Settings: settings, Origin: origin, Head: origin, Oldest: origin})
 }
 
 // Open resumes from a namespace's rows.
@@ -109,8 +112,6 @@ type Progress struct {
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
 	SealIndex   uint64
 	HadSnapshot bool
-	// Retried is left to the next namespace of its name.
-	Retried string
 }
 
 // TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
@@ -128,7 +129,7 @@ func (m *Machine) Progress() Progress {
 	p := Progress{
 		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
-		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Retried: string(h.Retried),
+		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex,
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.dueMs()
@@ -354,7 +355,9 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 			return failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", s.header.Head-s.header.Oldest))
 		}
 		s.header.SealIndex = s.index
-		s.rows.Uncounted(func() { s.header.Retried = s.listRetried() })
+		if s.header.Level == level.Zero {
+			s.rows.Uncounted(func() { s.header.Retried = s.listRetried() })
+		}
 	}
 	return &pb.Result{Header: s.header.CloneVT()}
 }

@@ -27,7 +27,7 @@ type stretch struct {
 // check returns the newest version that was made by a moment, if it is an old one and an earlier version has a later time.
 // Else it returns 0, and lastMadeBy is right however the head and retention move.
 func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found uint64, err error) {
-	first, versions := max(h.Oldest, 1), &versionReader{rows: rows}
+	first, versions := firstCommit(h), &versionReader{rows: rows}
 	halved, _ := lastMadeBy(rows, h, unixMs) // Even that it finds none may be wrong.
 	last := lastUnnoted(versions, h, max(halved, first))
 	if last == 0 {

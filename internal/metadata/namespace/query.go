@@ -63,7 +63,7 @@ func AnswerWith(rows *tables.Reader, asked *pb.Query, loggedMs uint64, oldTimes 
 		}
 	}()
 	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}, watch: &watch{}, oldTimes: oldTimes}
-	q.loggedMs, q.answer.KeepsName = max(loggedMs, q.header.LoggedMs), q.header.HadSnapshot
+	q.loggedMs = max(loggedMs, q.header.LoggedMs)
 	if err := q.run(asked); err != nil {
 		return &pb.Answer{Error: errs.From(err, errs.Invalid), Withdrawn: q.withdrawn(asked)}
 	}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"sort"
 	"time"
 
@@ -26,14 +27,16 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	case ref.Dated:
 		version, err = lastMadeBy(rows, h, ref.UnixMs)
 	case ref.Numbered:
-		version = ref.Version
+		version = cmp.Or(ref.Version, h.Origin) // v0 is the empty version in every namespace.
 	}
 	switch {
 	case err != nil:
 		return 0, err
 	case version > h.Head:
 		return 0, errs.New(errs.NotFound, "there is no version %d: the newest is %d", version, h.Head)
-	case ref.Back > version:
+	case version < h.Origin:
+		return 0, errs.New(errs.NotFound, "there is no version %d: this namespace began at %d, above those of a deleted one that had its name", version, h.Origin)
+	case ref.Back > version-h.Origin:
 		return 0, errs.New(errs.NotFound, "there is nothing %d versions back from version %d", ref.Back, version)
 	}
 	if version -= ref.Back; version < h.Oldest && !rows.Get(numberKey(tablePins, version), &pb.Pin{}) {
@@ -42,15 +45,18 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	return version, nil
 }
 
+// firstCommit is the oldest retained version that a commit made, or will make.
+func firstCommit(h *pb.Header) uint64 { return max(h.Oldest, h.Origin+1) }
+
 // headerAt lets resolve say what a ref named at an earlier head. It may fail if versions have expired since.
 func headerAt(h *pb.Header, head uint64) *pb.Header {
-	return &pb.Header{Head: min(head, h.Head), Oldest: h.Oldest, LastSetback: h.LastSetback, Level: h.Level}
+	return &pb.Header{Head: max(min(head, h.Head), h.Origin), Origin: h.Origin, Oldest: h.Oldest, LastSetback: h.LastSetback, Level: h.Level}
 }
 
 // lastMadeBy finds the newest version whose time is not after the moment. Times come from wall clocks, and rise except at setbacks.
 // From the last setback that was made by then, all versions that were come before all that were not, so those can be halved.
 func lastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error) {
-	first, versions := max(h.Oldest, 1), &versionReader{rows: rows}
+	first, versions := firstCommit(h), &versionReader{rows: rows}
 	for setback := h.LastSetback; setback > first; {
 		version := versions.read(setback)
 		// At level 0, a setback that came after the head of headerAt makes it find no version.

@@ -311,7 +311,9 @@ func (s *sim) commitTransaction(ref string) {
 		changes = t.changes
 	}
 	s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_CommitTransaction{
-		CommitTransaction: &pb.CommitTransaction{Transaction: ref, Options: s.drawOptions(changes), OnConflict: oneOf(s, "", "", ours, theirs)},
+		CommitTransaction: &pb.CommitTransaction{
+			Transaction: ref, BranchId: s.branchID(ref), Options: s.drawOptions(changes), OnConflict: oneOf(s, "", "", ours, theirs),
+		},
 	}})
 }
 
@@ -319,9 +321,15 @@ func aborting(ref string) *pb.Command {
 	return &pb.Command{Op: &pb.Command_Abort{Abort: &pb.Abort{Transaction: ref}}}
 }
 
+func (s *sim) abortingOwn(ref string) *pb.Command {
+	command := aborting(ref)
+	command.GetAbort().BranchId = s.branchID(ref)
+	return command
+}
+
 func (s *sim) renewOrAbort() {
 	if ref := s.drawTransaction(); ref != "" {
-		s.send(oneOf(s, aborting(ref), aborting(ref), &pb.Command{Op: &pb.Command_Renew{Renew: &pb.Renew{Transaction: ref}}}))
+		s.send(oneOf(s, s.abortingOwn(ref), s.abortingOwn(ref), &pb.Command{Op: &pb.Command_Renew{Renew: &pb.Renew{Transaction: ref}}}))
 	}
 }
 

@@ -18,6 +18,21 @@ func (m *model) branchMeant(name string, id uint64) *modelTxn {
 	return nil
 }
 
+// branchID is what the owner of an open branch sends: its ID if it has had the name from another, and else 0.
+func (m *model) branchID(name string) uint64 {
+	if t := m.open[name]; t != nil && t.previous != nil {
+		return t.lease
+	}
+	return 0
+}
+
+// needsID reports whether a branch's predecessor has ended within a day.
+func (s *sim) needsID(t *modelTxn) bool {
+	needs := t != nil && t.previous != nil && s.nowMs-t.previous.endedMs < 24*3600_000
+	s.reachIf(needs, "branch's ID asked for")
+	return needs
+}
+
 // decideMerge returns the answer to a merge that must leave alone whatever branch is open under its name.
 func (s *sim) decideMerge(commit *pb.CommitTransaction) (want ending, decided bool) {
 	name, key := commit.Transaction, commit.Options.GetIdempotencyKey()
@@ -33,6 +48,8 @@ func (s *sim) decideMerge(commit *pb.CommitTransaction) (want ending, decided bo
 	rerun := open && t.waiting == nil && !t.busy && used.changes == t.spelled()
 	s.reachIf(t != s.lives[name], "former branch meant by its ID")
 	switch {
+	case commit.BranchId == 0 && s.needsID(t) && (t.end.version == 0 || used.version != t.end.version):
+		return ending{code: errs.Invalid}, true
 	case t.end.version != 0 && (!found || used.version == t.end.version):
 		if !found && key != "" {
 			s.keys[key] = modelKey{changes: "forgotten, and so like no others", version: t.end.version, usedMs: s.nowMs}
@@ -40,10 +57,7 @@ func (s *sim) decideMerge(commit *pb.CommitTransaction) (want ending, decided bo
 		s.noteMerge(t, key)
 	case commit.BranchId == 0 && slices.Contains(used.branches, name) && !rerun:
 		s.reached["former branch meant by its key"] = true
-		if open {
-			return ending{code: errs.Invalid}, true
-		}
-		return ending{version: used.version}, true
+		return ending{code: errs.Invalid}, true
 	case found && !open:
 		return ending{code: errs.Invalid}, true
 	}
@@ -61,6 +75,8 @@ func (m *model) noteMerge(t *modelTxn, key string) {
 // decideDeletion is decideMerge for an abort.
 func (s *sim) decideDeletion(abort *pb.Abort) (want ending, decided bool) {
 	switch t := s.branchMeant(abort.Transaction, abort.BranchId); {
+	case abort.BranchId == 0 && s.needsID(t):
+		return ending{code: errs.Invalid}, true
 	case abort.BranchId == 0 || t != nil && t == s.lives[t.ref]:
 		return ending{}, false
 	case t == nil:

@@ -110,7 +110,8 @@ func (s *sim) noteBranch(t *modelTxn, begun *pb.Result) {
 		breakf("got %v, want the branch ID %d", begun, t.lease)
 	}
 	t.branch, t.lifeMs, s.branches[t.lease] = true, math.MaxUint64, t
-	s.reachIf(s.lives[t.ref] != nil, "branch's name used again")
+	t.previous = s.lives[t.ref]
+	s.reachIf(t.previous != nil, "branch's name used again")
 	s.reachIf(t.base < s.oldest, "branch behind retention")
 	delete(s.ended, t.ref)
 	head := treeAt(&s.batch.Reader, s.machine.header, s.newest())
@@ -129,7 +130,7 @@ func (s *sim) branchSome() {
 	}
 	name := fmt.Sprint("paper-", s.IntN(4))
 	if s.open[name] != nil && s.oneIn(2) {
-		remove := aborting(name)
+		remove := s.abortingOwn(name)
 		remove.Request = s.newID()
 		s.send(remove)
 	} else if len(s.open) < maxOpenInSim {

@@ -373,7 +373,7 @@ func (s *sim) releaseAll() {
 		s.settleDown()
 	}
 	for _, ref := range keysOf(s.open) {
-		s.deliver(aborting(ref))
+		s.deliver(s.abortingOwn(ref))
 	}
 	for _, name := range keysOf(s.snapshots) {
 		s.deliver(s.removingSnapshot(name))

@@ -153,11 +153,15 @@ func (s *sim) changeSnapshots(command *pb.Command) ending {
 		return ending{version: version}
 	}
 	create := command.GetCreateSnapshot()
+	version, found := s.versionOf(create.Ref)
+	if named, taken := s.snapshots[create.Name]; taken && found && named == version {
+		s.reached["snapshot made again"] = true
+		return ending{version: version}
+	}
 	if s.isSnapshotsName(create.Name) || s.lives[create.Name] != nil {
 		s.reachIf(s.lives[create.Name] != nil, "name refused to a snapshot")
 		return ending{code: errs.Conflict}
 	}
-	version, found := s.versionOf(create.Ref)
 	if !found {
 		return ending{code: errs.NotFound}
 	}

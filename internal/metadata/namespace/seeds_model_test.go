@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -18,8 +19,8 @@ type model struct {
 	nowMs  uint64
 	unixMs int64
 
-	history                     []modelVersion
-	oldest                      uint64
+	history                     []modelVersion // empty up to the origin
+	origin, oldest              uint64
 	keepVersions                uint64
 	keepForMs, keepKeysForMs    uint64
 	snapshots, removedSnapshots map[string]uint64
@@ -91,13 +92,15 @@ type modelTxn struct {
 	lease, base      uint64
 	lifeMs, usedMs   uint64
 	beganMs, endedMs uint64
-	end              ending
-	edits            edits
-	claims           []string // folders and paths
-	writes           []modelWrite
-	changes          []*pb.Change
-	held             map[string]bool
-	branch, exact    bool
+	// previous is the branch that had its name before.
+	previous      *modelTxn
+	end           ending
+	edits         edits
+	claims        []string // folders and paths
+	writes        []modelWrite
+	changes       []*pb.Change
+	held          map[string]bool
+	branch, exact bool
 	// since has, for some paths, a later version than the base, up to which no commit contests them.
 	since       map[string]uint64
 	conditional map[string]bool
@@ -177,7 +180,8 @@ func (m *model) retained(version uint64) bool {
 }
 
 // mustKeepFrom returns the oldest version that the settings keep just now.
-func (m *model) mustKeepFrom() (version uint64) {
+func (m *model) mustKeepFrom() uint64 {
+	version := m.origin
 	for (m.keepVersions != 0 || m.keepForMs != 0) && version < m.newest() &&
 		m.newest()-version >= m.keepVersions && m.nowMs-m.history[version+1].loggedMs >= m.keepForMs {
 		version++
@@ -193,6 +197,7 @@ func (m *model) versionOf(ref string) (version uint64, found bool) {
 		return m.countBack(ref)
 	}
 	if version, err := strconv.ParseUint(ref[1:], 10, 64); err == nil && ref[0] == 'v' {
+		version = cmp.Or(version, m.origin)
 		return version, m.retained(version)
 	}
 	version, found = m.snapshots[ref]

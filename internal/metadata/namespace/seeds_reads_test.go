@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 	"strings"
@@ -92,7 +93,7 @@ func (s *sim) checkSome() {
 	r.checkLog(draw(), &pb.Log{Path: oneOf(s, s.drawFolder(), s.drawPath(in.files)), Limit: limit})
 
 	list := &pb.Query_List{List: &pb.List{}}
-	if version := s.Uint64N(s.newest() + 2); !s.retained(version) {
+	if version := s.Uint64N(s.newest() + 2); !s.retained(cmp.Or(version, s.origin)) {
 		r.ask(&pb.Query{Ref: names.VersionRef(version), Op: list}, errs.NotFound)
 	}
 	if ref := s.drawTransaction(); strings.HasPrefix(ref, spillPrefix) {
@@ -236,7 +237,7 @@ func (m *model) logEntry(version uint64) *varvepb.LogEntry {
 
 // folderLog goes back as far as retention. Of a version that is only pinned, the paths that it changed are forgotten.
 func (m *model) folderLog(at uint64, folder string) (log []*varvepb.LogEntry) {
-	for version := at; version > 0 && (version >= m.oldest || version == at && folder == ""); version-- {
+	for version := at; version > m.origin && (version >= m.oldest || version == at && folder == ""); version-- {
 		if folder == "" || slices.ContainsFunc(m.history[version].changed, func(path string) bool { return strings.HasPrefix(path, folder) }) {
 			log = append(log, m.logEntry(version))
 		}

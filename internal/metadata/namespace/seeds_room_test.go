@@ -19,8 +19,8 @@ func TestReplicasAgreeWhileRoomComesAndGoes(t *testing.T) {
 		}
 		steady := replica{db: s.db, group: s.group + 2, pieceWork: s.pieceWork}
 		restless := replica{db: s.db, group: s.group + 3, pieceWork: s.pieceWork}
-		steady.found()
-		restless.found()
+		steady.found(0)
+		restless.found(0)
 		short := false
 		for i, l := range s.log {
 			entry := &pb.Entry{}

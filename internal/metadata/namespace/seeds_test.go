@@ -71,7 +71,7 @@ func rarePaths() []string {
 		"replacement made", "replacement refused", "shard faulty", "re-coded", "disk wiped", "fallback ended", "fallback was repaired",
 		"resolved by ours", "resolved by theirs", "resolved by writing again", "resolved in pieces", "ours puts a file back", "condition outlasts ours",
 		"branch merged", "branch behind retention", "branch's name used again", "name refused to a branch", "name refused to a snapshot",
-		"former branch meant by its ID", "former branch meant by its key",
+		"former branch meant by its ID", "former branch meant by its key", "branch's ID asked for", "snapshot made again",
 	}
 }
 
@@ -86,6 +86,13 @@ func TestRandomHistoriesKeepWhatIsNeededAndNothingElse(t *testing.T) {
 			t.Errorf("no seed reached %q", path)
 		}
 	}
+}
+
+func TestRandomHistoriesGoOnFromAPredecessorsVersions(t *testing.T) {
+	runSeeds(t, func(s *sim) {
+		s.origin = oneOf[uint64](s, 2, 3, 40)
+		s.oldest, s.history = s.origin, slices.Repeat(s.history, int(s.origin)+1)
+	})
 }
 
 // runSeeds returns how many seeds reached each rare path.
@@ -158,9 +165,9 @@ type replica struct {
 	batch     *tables.Batch
 }
 
-func (r *replica) found() {
+func (r *replica) found(origin uint64) {
 	r.batch = r.db.Batch(r.group)
-	Seed(r.batch, firstSimSettings())
+	SeedAt(r.batch, firstSimSettings(), origin)
 	mustHold(r.batch.Commit())
 	r.batch.Close()
 	r.batch = r.db.Batch(r.group)
@@ -253,7 +260,7 @@ func (s *sim) run() (err error) {
 			err = fmt.Errorf("%v\n%s", cause, debug.Stack())
 		}
 	}()
-	s.found()
+	s.found(s.origin)
 	s.act()
 	s.checkAll()
 	s.log[len(s.log)-1].rows = s.dump()
@@ -310,7 +317,7 @@ func (s *sim) endBatch() {
 func (s *sim) checkTwin() {
 	twin := replica{db: s.db, group: s.group + 1, pieceWork: s.pieceWork}
 	defer func() { twin.batch.Close() }()
-	twin.found()
+	twin.found(s.origin)
 	batchEntries := oneOf(s, 1, 4, 30, 1000)
 	for i, first := range s.log {
 		if result := twin.machine.Apply(twin.batch, uint64(i+1), first.entry); !alike(result, first.result) {

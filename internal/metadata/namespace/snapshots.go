@@ -3,6 +3,7 @@ package namespace
 import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -28,12 +29,18 @@ func errRemoved(snapshot string) *errs.Error {
 }
 
 // createSnapshot touches no block. A name is given once, so that a citation cannot come to mean other bytes.
+// To ask again for what a name already means is a repeat.
 func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	if !names.IsName(create.GetName()) {
 		return failed(errs.New(errs.Invalid, "%.80q cannot name a snapshot", create.GetName()))
 	}
 	key, earlier := textKey(tableSnapshots, create.GetName()), &pb.Snapshot{}
 	if s.rows.Get(key, earlier) {
+		if s.header.Level >= level.One && !earlier.Deleted {
+			if version, err := resolve(s.rows, s.header, create.GetRef()); err == nil && version == earlier.Version {
+				return replayed(version)
+			}
+		}
 		return failed(errs.New(errs.Conflict, "the name %q was given to version %d, and a snapshot's name is never used again",
 			create.GetName(), earlier.Version))
 	}

@@ -29,6 +29,9 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	if fate == nil {
 		return failed(errs.New(errs.Unknown, "%s", errs.From(err, errs.Unknown).Message))
 	}
+	if err := s.checkMeant(ref, commit.GetBranchId(), fate); err != nil && !s.keyMerged(commit.Options, fate) {
+		return failed(err)
+	}
 	switch byKey := s.replayMerge(commit, fate); {
 	case byKey != nil:
 		return byKey

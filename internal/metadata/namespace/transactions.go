@@ -76,6 +76,11 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	if err != nil {
 		return failed(err)
 	}
+	if refused := s.refuseFenced(begin.Turn); refused != nil {
+		return refused
+	} else if begin.Turn != nil {
+		s.fence(begin.Turn)
+	}
 	if s.header.TransactionsBegun == 0 {
 		s.header.RefSalt = begin.Salt
 	}
@@ -163,6 +168,9 @@ func (s step) renewTransaction(renew *pb.Renew) *pb.Result {
 func (s step) abort(abort *pb.Abort) *pb.Result {
 	ref := abort.GetTransaction()
 	fate, err := s.fateMeant(ref, abort.GetBranchId())
+	if err := s.checkMeant(ref, abort.GetBranchId(), fate); err != nil {
+		return failed(err)
+	}
 	switch lease := s.leases.open[fate.GetLease()]; {
 	case lease != nil && abort.ByClient && lease.Transaction.Commit == nil && len(lease.Transaction.Jobs) == 0:
 		return failed(errs.New(errs.Conflict, "%s is a commit that is still being sent, and ends if its sender stops", ref))
@@ -206,7 +214,7 @@ func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 	s.dismissWaiter(t)
 	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
 		if t.Branch && s.tellsBranchesApart {
-			fate.BranchId = lease.Id
+			s.noteEnd(fate, lease.Id)
 		}
 		s.batch.Put(textKey(tableFates, t.Ref), fate)
 	} else {

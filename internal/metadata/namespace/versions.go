@@ -48,7 +48,7 @@ func (s step) noteSetback(head *pb.Version) {
 	if !s.notesSetbacks {
 		return
 	}
-	if s.header.Head > 1 && (s.header.HeadUnixMs == 0 || head.UnixMs < s.header.HeadUnixMs) {
+	if s.header.Head > s.header.Origin+1 && (s.header.HeadUnixMs == 0 || head.UnixMs < s.header.HeadUnixMs) {
 		head.PreviousSetback, s.header.LastSetback = s.header.LastSetback, s.header.Head
 	}
 	s.header.HeadUnixMs = head.UnixMs

@@ -177,7 +177,7 @@ func (p *pass) checkSums() {
 		{"fallbacks", h.Fallbacks, c.Fallbacks},
 		{"snapshots", h.Snapshots, c.Snapshots},
 		{"cleanups", h.CleanupsMade - h.CleanupsDone, c.CleanupsMade},
-		{"retained versions", h.Head + 1 - max(h.Oldest, 1), p.versions},
+		{"retained versions", h.Head + 1 - max(h.Oldest, h.Origin+1), p.versions},
 	} {
 		if sum.said != sum.counted {
 			p.fault("the header has %d %s, and the rows have %d", sum.said, sum.what, sum.counted)
@@ -188,6 +188,9 @@ func (p *pass) checkSums() {
 // checkProgress looks at the header's account of the work that is under way.
 func (p *pass) checkProgress() {
 	h := p.header
+	if h.Oldest < h.Origin {
+		p.fault("version %d is retained, and the namespace began at %d", h.Oldest, h.Origin)
+	}
 	if h.Oldest > h.Head || bytes.Compare(h.DisposedTo, keyOf(tableVersions, h.Oldest+1)) > 0 {
 		p.fault("expiry has gone beyond version %d, which is retained", min(h.Oldest, h.Head))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -33,7 +34,7 @@ func TestNodesThatMissedATombstoneLetGoOfItsNamespaceAndOfNoOther(t *testing.T) 
 	r.stopServer(firstMeta)
 	r.eventually("the namespace is deleted", func() bool {
 		_, err := r.gateway.DeleteNamespace(t.Context(), &varvepb.DeleteNamespaceRequest{Name: "gone", Id: gone.Id})
-		return err == nil
+		return errs.Is(err, errs.Unknown) && r.maps.Map().NamespaceByID(gone.Id).Tombstone != nil // The stopped replica cannot be told.
 	})
 	r.tellRoot(&clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: &clusterpb.CreateNamespace{Id: 1 << 40, Name: "next", Settings: other.FirstSettings}}})
 	if r.maps.Map().NamespaceByID(gone.Id) != nil {

@@ -41,6 +41,8 @@ class Session:
         self.config = config
         self._transports = {os.getpid(): Transport(config)}
         self._clocks: dict[str, Clock] = {}
+        #: The IDs of the branches that it has made and not ended, by namespace and name.
+        self.branches: dict[tuple[str, str], int] = {}
 
     @property
     def transport(self) -> Transport:

@@ -409,10 +409,10 @@ class Client:
         return revert(self, Address.parse(address), message, author, key)
 
     def create_snapshot(self, address: Where, name: str) -> Outcome:
-        """Names the address's version for ever."""
+        """Names the address's version for ever. The same name for the same version succeeds again, as a replay."""
         at = Address.parse(address)
         request = {"namespace": at.namespace, "ref": at.ref, "name": name}
-        advice = "it is safe to repeat: if the snapshot was made, its name is then reported as taken"
+        advice = "it is safe to repeat: the same name for the same version succeeds"
         return Outcome._decode(
             self._session.write(at.namespace, "CreateSnapshot", lambda id: {**request, "request_id": id}, advice)
         )
@@ -433,10 +433,15 @@ class Client:
 
     # Namespaces
 
-    def create_namespace(self, name: str, *, replicas: int = 0, **settings: Any) -> Namespace:
-        """The settings are those of the API, such as protection="replicated" or keep_versions=100."""
+    def create_namespace(self, name: str, *, replicas: int = 0, reuse: bool = False, **settings: Any) -> Namespace:
+        """The settings are those of the API, such as protection="replicated" or keep_versions=100.
+
+        The name of a deleted namespace rests for about two hours, so that no late job meets a new one. `reuse` takes it sooner,
+        but S3 cannot write there until the rest is over. Either way, the versions go on above the earlier ones.
+        """
         # With an ID of the client's making, a retry can tell its own namespace from somebody else's.
-        request = {"name": name, "replicas": replicas, "settings": settings, "id": str(chance.getrandbits(63) | 1 << 33)}
+        number = str(chance.getrandbits(63) | 1 << 33)
+        request = {"name": name, "replicas": replicas, "reuse": reuse, "settings": settings, "id": number}
         advice = "see whether the namespace exists, and create it again if not"
         created = self._session.change("", "CreateNamespace", request, advice)
         self._session.forget(name)

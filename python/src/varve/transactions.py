@@ -2,7 +2,7 @@
 
 import os
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Literal
@@ -48,8 +48,11 @@ class Transaction:
         self.namespace, self.ref = address.namespace, address.ref
         #: The version that it began at, if it was begun through this handle.
         self.base = base
-        #: It keeps `commit` and `abort` from a later branch of the same name. With 0 they mean the last that was given it.
+        #: It keeps `commit` and `abort` from a later branch of the same name. With 0 they mean the last that was given it,
+        #: but are Invalid for a day after an earlier one has ended, unless the same client made the open one.
         self.branch_id = branch_id
+        if branch_id and base is not None:
+            client._session.branches[self.namespace, self.ref] = branch_id
         #: Once it has committed: its version, and whether an earlier commit with the same key made that.
         self.version: int | None = None
         self.replayed = False
@@ -140,7 +143,7 @@ class Transaction:
     def commit(self, *, on_conflict: OnConflict = "") -> Outcome:
         """Makes one version, and is safe to repeat. The first committer wins on each path.
 
-        Once a branch's name has been given again, a repeat needs the `branch_id` or the same key.
+        Once a branch's name has been given again, it needs the `branch_id`, which the handle from `create_branch` has.
 
         The loser gets a Conflict with the `paths`, and stays open: write those again, or choose a side. "ours" makes them
         what the transaction sees there, unless it wrote one on a condition, and "theirs" leaves them as they are now.
@@ -148,17 +151,14 @@ class Transaction:
         raise_if_dropped()
         if self._address.in_transaction:
             check_all_closed(self._address.host)
-        request = {**self._request(), "on_conflict": on_conflict or self._on_conflict}
+        side = on_conflict or self._on_conflict
         advice = f"commit {self.url()} again: a transaction commits at most once"
         if not self._address.in_transaction:
-            advice = f"merge {self.url()} again, unless a new branch has been given its name: a branch is merged at most once"
+            advice = f"merge {self.url()} again: a branch is merged at most once"
         try:
             outcome = Outcome._decode(
-                self._client._session.write(
-                    self.namespace,
-                    "CommitTransaction",
-                    lambda id: {**request, "options": {**self._options, "request_id": id}},
-                    advice,
+                self._end(
+                    "CommitTransaction", lambda id: {"on_conflict": side, "options": {**self._options, "request_id": id}}, advice
                 )
             )
         except Conflict as conflict:
@@ -177,9 +177,9 @@ class Transaction:
         if self._address.in_transaction:
             session.change(self.namespace, "AbortTransaction", self._request(), advice)
         else:
-            advice = "delete it again, unless a new branch has been given its name"
+            advice = "it is safe to delete it again"
             # A branch's name can be given again, so a late copy of this request must do nothing.
-            session.write(self.namespace, "AbortTransaction", lambda id: {**self._request(), "request_id": id}, advice)
+            self._end("AbortTransaction", lambda id: {"request_id": id}, advice)
 
     def abandon(self) -> None:
         """Aborts it if that can be done. Otherwise it expires. A branch stays."""
@@ -190,6 +190,24 @@ class Transaction:
     def renew(self) -> float:
         """Starts its idle time afresh, as every use does, and returns for how many seconds it may idle."""
         return int(self._client._session.query(self.namespace, "RenewTransaction", self._request())["ttl_ms"]) / 1000
+
+    def _end(self, method: str, fields: Callable[[Message], Message], advice: str) -> Message:
+        """If a branch's name alone is refused, and the open branch is this client's own, the request goes again with the ID."""
+        session, key = self._client._session, (self.namespace, self.ref)
+        own = session.branches.get(key, 0)
+
+        def send(meant: Message) -> Message:
+            return session.write(self.namespace, method, lambda id: {**self._request(), **meant, **fields(id)}, advice)
+
+        try:
+            answer = send({})
+        except Invalid:
+            if self.branch_id or not own or all(b.branch_id != own for b in self._client.branches(self.namespace)):
+                raise
+            answer = send({"branch_id": own})
+        if self.branch_id in (0, own):
+            session.branches.pop(key, None)
+        return answer
 
     def _request(self) -> Message:
         meant = {"branch_id": self.branch_id} if self.branch_id else {}
