@@ -17,8 +17,11 @@ const (
 	// dataFormat must rise with the format of any file or row in a node's directory, or of any message between nodes.
 	// That of namespaces' entries counts by itself. The transport's wireVersion must rise with it, if a directory is carried over.
 	dataFormat = 5
-	// formerDataFormat and those after it need no conversion: their files and rows read as they are, and their entries apply as they did.
-	formerDataFormat = 2
+	// formerDataFormat needs no conversion: its files and rows read as they are, and its entries apply at level 0.
+	formerDataFormat = 4
+	// formerBuild is the release of that format. It takes over directories from oldestConvertedFormat on.
+	formerBuild           = "f68191e"
+	oldestConvertedFormat = 2
 )
 
 func ownFormats() *fleetpb.Formats {
@@ -48,13 +51,16 @@ func checkFormats(c Config) error {
 		return err
 	case found.Data == own.Data && found.Entries == own.Entries:
 		return nil
-	case found.Data >= formerDataFormat && found.Data < own.Data && found.Entries == own.Entries:
+	case found.Data == formerDataFormat && found.Entries == own.Entries:
 		// The former build would misapply what this one logs, so nothing is written until that build is shut out.
 		if err := membership.SaveRecord(c.FS, c.Dir, formatsFile, own); err != nil {
 			return fmt.Errorf("raise the format of %s: %w", c.Dir, err)
 		}
 		c.Log.Info("raised the directory's format; this node now serves only beside others of that format", "from", describeFormats(found), "to", Formats())
 		return nil
+	case found.Data >= oldestConvertedFormat && found.Data < formerDataFormat && found.Entries == own.Entries:
+		return errs.New(errs.Invalid, "%s holds data of an older format, %s; nothing was changed. Upgrade the whole cluster to build %s first, "+
+			"wait until it is healthy, and then upgrade to this one", c.Dir, describeFormats(found), formerBuild)
 	}
 	age := "an older"
 	if found.Data > own.Data || found.Entries > own.Entries {

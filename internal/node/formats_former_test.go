@@ -17,12 +17,7 @@ import (
 )
 
 func TestADirectoryOfTheFormerFormatIsMarkedBeforeItIsOpened(t *testing.T) {
-	for name, data := range map[string]uint32{"2.10": 2, "3.10": 3, "4.10": 4} {
-		t.Run(name, func(t *testing.T) { wantMarkedBeforeOpened(t, &fleetpb.Formats{Data: data, Entries: 10}) })
-	}
-}
-
-func wantMarkedBeforeOpened(t *testing.T, former *fleetpb.Formats) {
+	former := &fleetpb.Formats{Data: 4, Entries: 10}
 	s := newSite(t)
 	p := s.foundAlone()[0]
 	_, err := s.client(p).CreateNamespace(t.Context(), "tiles", copiesOn(1))

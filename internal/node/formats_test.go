@@ -16,8 +16,11 @@ func TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	own := &fleetpb.Formats{}
 	must(t, membership.LoadRecord(p.FS, p.Dir, "formats", own))
 	for age, other := range map[string]*fleetpb.Formats{
-		"a newer format":          {Data: own.Data + 1, Entries: own.Entries},
-		"data of a newer format":  {Data: own.Data, Entries: own.Entries + 1},
+		"a newer format":         {Data: own.Data + 1, Entries: own.Entries},
+		"data of a newer format": {Data: own.Data, Entries: own.Entries + 1},
+		"2.10; nothing was changed. Upgrade the whole cluster to build f68191e first": {Data: 2, Entries: 10},
+		"3.10; nothing was changed. Upgrade the whole cluster to build f68191e first": {Data: 3, Entries: 10},
+
 		"an older format":         {Data: 1, Entries: own.Entries},
 		"data of an older format": {Data: own.Data, Entries: own.Entries - 1},
 	} {

@@ -68,13 +68,13 @@ func givenUp(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
 func (c *Client) tell(ctx context.Context, ns *clusterpb.Namespace, w *metapb.Withdrawal) bool {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	request, heard := &metapb.Request{Group: ns.Id, Body: encode(w)}, make(chan bool, 2+secondOpinions)
+	request, heard := &metapb.Request{Group: ns.Id, Body: encode(w)}, make(chan bool, 1+secondOpinions)
 	through := func(peer transport.Peer) {
 		_, err := c.net.Call(ctx, peer, transport.Control, kindWithdraw, request)
 		heard <- err == nil
 	}
 	go through(consensus.ReplicaID(w.Replica).Peer())
-	others, awaited := c.others(), 2
+	others, awaited := c.others(), 1
 	select {
 	case ok := <-heard:
 		if awaited--; ok {
@@ -85,11 +85,6 @@ func (c *Client) tell(ctx context.Context, ns *clusterpb.Namespace, w *metapb.Wi
 	for _, peer := range others {
 		go through(peer)
 	}
-	// An older build cannot be told, but can show that it has applied the removal.
-	go func() {
-		answer, _ := c.queryReplica(ctx, ns, w.Replica, namespace.ReadOf(w.Snapshot), false) // A replica that fails has no answer.
-		heard <- answer.GetWithdrawn()
-	}()
 	for range awaited + len(others) {
 		if <-heard {
 			return true
