@@ -34,7 +34,7 @@ A worker of `multiprocessing` runs no exit handlers, so it gets a finalizer of t
 fsspec's `zip` file system closes the file beneath only from `__del__`, so its `close` now does that.
 
 **Real libraries.** Over 30 ways to write, each directly and through `simplecache::`: pandas (CSV in eight compressions, JSON, pickle, Parquet, Feather, Excel, Stata), pyarrow's tables and datasets, dask, xarray with Zarr, h5netcdf and scipy, h5py,
-numpy, joblib, Pillow and rasterio. None drops a file that it has opened itself. Three things do not work. `fsspec.open("zip://a::varve://…", "wb")` leaves the archive to a finalizer, and now fails loudly.
+numpy, joblib, Pillow and rasterio. None drops a file that it has opened itself. Three things do not work. `fsspec.open("zip://a::varve://…", "wb", zip={"mode": "w"})` leaves the archive to a finalizer, and now fails loudly.
 h5py reads back from a large file, which the local file of a cache refuses in the mode `wb`. And `to_netcdf(URL)` opens its file as text, so it fails on `memory://` too.
 
 **The boundary.** The destructor of pyarrow's buffered or compressed stream calls `close` from C++ just as its writer would. Nothing tells the two apart, so it publishes.

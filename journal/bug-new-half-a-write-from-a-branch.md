@@ -9,7 +9,7 @@
 **Fix.** A listing and a `Stat` now say which entry wrote such a file (`written`). A command reads each file only as its listing showed it, or ends in `conflict`.
 A call of fsspec may make many looks, as at a list of paths. Before it answers or writes, it repeats all but the last. If they still hold, they all held during the last.
 
-**Still open, as `moved-to-and-fro`.** A look that found a path absent still holds if a file came and went. So two paths of a list can both be reported absent although one file was moved to and fro between them. `TestAFileThatIsMovedToAndFroOnABranchIsFoundAtOneOfItsPaths` is expected to fail.
+**Closed since by [journal 107](107-paths-at-one-moment.md): `moved-to-and-fro`.** A look that found a path absent still holds if a file came and went. So two paths of a list can both be reported absent although one file was moved to and fro between them. `TestAFileThatIsMovedToAndFroOnABranchIsFoundAtOneOfItsPaths` is expected to fail.
 
 **Tests.** `TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll`, and `test_no_read_gives_half_of_a_write_to_a_branch`, which puts the write before each request in turn. A test of a download in `test_branches.py` had expected the newer file whole. It now expects a conflict, nothing saved, and that file from a repeat.
 

@@ -11,6 +11,8 @@ Found by: an independent tester of the clients.
 **Still open, after a fix that was undone.** A listing said whether its folder was marked, and fsspec took that for a folder. A tester of the fix showed that `rm` then spared a file of that name, that `mv` of such a folder succeeded and did nothing, and that it still existed after `rm` of a list or a pattern.
 Those were worse than the bug. To mend them, native writes would have to move and delete single markers, which was not tried.
 
+**Closed since** by [journal 107](107-paths-at-one-moment.md).
+
 **Tests.** `python/tests/test_markers.py`, and the expected failure `TestAFolderThatIsListedExists`.
 
 **Cost.** None.

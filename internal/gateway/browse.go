@@ -36,8 +36,14 @@ func (g *Gateway) Stat(ctx context.Context, r *varvepb.StatRequest) (*varvepb.St
 
 // List returns one page of a listing.
 func (g *Gateway) List(ctx context.Context, r *varvepb.ListRequest) (*varvepb.ListResponse, error) {
-	list := &pb.List{Prefix: r.Prefix, Recursive: r.Recursive, From: r.From, Limit: r.Limit, Blocks: r.Blocks, Metadata: r.Metadata}
+	list := &pb.List{Prefix: r.Prefix, Recursive: r.Recursive, From: r.From, Limit: r.Limit, Blocks: r.Blocks, Metadata: r.Metadata, Paths: r.Paths}
+	if len(r.Paths) > 0 && (r.Prefix != "" || r.Blocks || r.Metadata) {
+		return nil, errs.New(errs.Invalid, "a listing of paths takes no prefix, and gives neither blocks nor metadata")
+	}
 	answer, err := g.askByName(ctx, r.Namespace, &pb.Query{Ref: r.Ref, Op: &pb.Query_List{List: list}})
+	if err == nil && len(r.Paths) > 0 && len(answer.GetListing().GetState()) == 0 {
+		return nil, errs.New(errs.Unavailable, "a replica of %s is too old to look up a list of paths", r.Namespace)
+	}
 	return answer.GetListing(), err
 }
 

@@ -3373,13 +3373,15 @@ func (x *Locate) GetFallbacks() bool {
 }
 
 type List struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Recursive     bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
-	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Blocks        bool                   `protobuf:"varint,5,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	Metadata      bool                   `protobuf:"varint,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Prefix    string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Recursive bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	From      []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Limit     uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Blocks    bool                   `protobuf:"varint,5,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Metadata  bool                   `protobuf:"varint,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// If there are any, they are looked up instead of the prefix.
+	Paths         []string `protobuf:"bytes,105,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3454,6 +3456,13 @@ func (x *List) GetMetadata() bool {
 		return x.Metadata
 	}
 	return false
+}
+
+func (x *List) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
 }
 
 type Log struct {
@@ -6050,14 +6059,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x12\n" +
 	"\x04etag\x18\x05 \x01(\tR\x04etag\x12/\n" +
 	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\x12\x1d\n" +
-	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\"\x9a\x01\n" +
+	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\"\xb0\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06blocks\x18\x05 \x01(\bR\x06blocks\x12\x1a\n" +
-	"\bmetadata\x18\x06 \x01(\bR\bmetadata\"C\n" +
+	"\bmetadata\x18\x06 \x01(\bR\bmetadata\x12\x14\n" +
+	"\x05paths\x18i \x03(\tR\x05paths\"C\n" +
 	"\x03Log\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +

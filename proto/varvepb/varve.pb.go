@@ -4560,9 +4560,12 @@ type ListRequest struct {
 	// The `next` of the page before.
 	From []byte `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	// At most 10,000; 0 means 1,000. A page may be shorter, even empty, and still not be the last.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	Blocks        bool   `protobuf:"varint,7,opt,name=blocks,proto3" json:"blocks,omitempty"`
-	Metadata      bool   `protobuf:"varint,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Limit    uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Blocks   bool   `protobuf:"varint,7,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	Metadata bool   `protobuf:"varint,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// Instead of a prefix: up to 1,000 paths, which are looked up at one moment. The reply has those that are files, in this
+	// order, with their etags and in one page.
+	Paths         []string `protobuf:"bytes,105,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4653,6 +4656,13 @@ func (x *ListRequest) GetMetadata() bool {
 	return false
 }
 
+func (x *ListRequest) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In byte order of their paths, with blocks and metadata only if those were asked for.
@@ -4661,7 +4671,10 @@ type ListResponse struct {
 	// Empty on the last page.
 	Next []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	// The ref names a branch, whose files may change between two reads. `at` is then its base.
-	Branch        bool `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
+	Branch bool `protobuf:"varint,4,opt,name=branch,proto3" json:"branch,omitempty"`
+	// With `paths`: the moment at which a transaction or a branch was read. Given as the `from` of another listing, it makes that
+	// a conflict if anything that it looks at has been written since.
+	State         []byte `protobuf:"bytes,105,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4722,6 +4735,13 @@ func (x *ListResponse) GetBranch() bool {
 		return x.Branch
 	}
 	return false
+}
+
+func (x *ListResponse) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
 }
 
 type CreateSnapshotRequest struct {
@@ -6703,7 +6723,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x03 \x01(\tR\n" +
 	"protection\x12\x14\n" +
-	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\xd1\x01\n" +
+	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\xe7\x01\n" +
 	"\vListRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x16\n" +
@@ -6712,12 +6732,14 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06blocks\x18\a \x01(\bR\x06blocks\x12\x1a\n" +
-	"\bmetadata\x18\b \x01(\bR\bmetadata\"p\n" +
+	"\bmetadata\x18\b \x01(\bR\bmetadata\x12\x14\n" +
+	"\x05paths\x18i \x03(\tR\x05paths\"\x86\x01\n" +
 	"\fListResponse\x12$\n" +
 	"\x05files\x18\x01 \x03(\v2\x0e.varve.v1.FileR\x05files\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x16\n" +
-	"\x06branch\x18\x04 \x01(\bR\x06branch\"\x8f\x01\n" +
+	"\x06branch\x18\x04 \x01(\bR\x06branch\x12\x14\n" +
+	"\x05state\x18i \x01(\fR\x05state\"\x8f\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x12\n" +

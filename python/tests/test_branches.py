@@ -153,3 +153,40 @@ def test_a_repeat_leaves_a_later_branch_of_its_name_alone(client, ns):
     assert pickle.loads(pickle.dumps(mine)).commit().version == 1
     client.delete_branch(f"{ns}@fix", branch_id=mine.branch_id)
     assert [(b.branch_id, b.changes) for b in client.branches(ns)] == [(theirs.branch_id, 1)]
+
+
+READS_OF_TWO_PLACES = {
+    "paths": lambda fs, work: fs.cat([work.url("a/x"), work.url("b/x")], on_error="omit"),
+    "paths far apart": lambda fs, work: fs.cat([work.url(f"{name}/x") for name in ["a", *range(1000), "b"]], on_error="omit"),
+    "folders": lambda fs, work: fs.cat([work.url("a/*"), work.url("b/*"), work.url("other")]).keys() - {work.url("other")[8:]},
+}
+
+
+@pytest.mark.parametrize("read", READS_OF_TWO_PLACES)
+def test_a_file_that_is_moved_to_and_fro_is_found_in_one_place_or_the_read_is_refused(client, ns, read, monkeypatch):
+    fs, work, at = fsspec.filesystem("varve"), client.create_branch(ns, "work"), ["a/x", "b/x"]
+    work.publish([Put("a/x", b"1"), Put("other", b"")])
+    query = fs.client._session.query
+
+    def dodging(namespace, method, request, *rest):
+        """Moves the file away from whatever asks for it."""
+        if at[0] in [request.get("path"), f"{request.get('prefix')}x", *request.get("paths", ())]:
+            work.publish([varve.Copy(*at, move=True)])
+            at.reverse()
+        return query(namespace, method, request, *rest)
+
+    monkeypatch.setattr(fs.client._session, "query", dodging)
+    if read == "paths":
+        assert list(READS_OF_TWO_PLACES[read](fs, work).values()) == [b"1"]
+    else:
+        with pytest.raises(varve.Conflict):
+            READS_OF_TWO_PLACES[read](fs, work)
+    monkeypatch.undo()
+    assert len(READS_OF_TWO_PLACES[read](fs, work)) == 1
+
+
+def test_a_list_of_long_paths_is_read_from_a_branch(client, ns):
+    work, paths = client.create_branch(ns, "work"), [f"{'é' * 100}/{n}" for n in range(120)]
+    work.publish([Put(path, path.encode()) for path in paths])
+    read = fsspec.filesystem("varve").cat_ranges([work.url(path) for path in paths], 0, None)
+    assert read == [path.encode() for path in paths]

@@ -37,3 +37,13 @@ def test_revert_does_not_say_that_a_markers_deletion_changed_nothing(client, ns)
         through_s3(client, method, f"{ns}/empty/")
     with pytest.raises(varve.NotFound, match="folder markers are not reverted"):
         client.revert(f"{ns}@v2")
+
+
+def test_a_folder_that_holds_only_markers_is_neither_listed_nor_found(client, ns):
+    fs = fsspec.filesystem("varve")
+    for marker in ("empty/", "empty/inner/", "full/", "full/empty/"):
+        through_s3(client, "PUT", f"{ns}/{marker}")
+    client.put(f"{ns}/full/file", b"")
+    assert (fs.ls(ns, detail=False), [file.path for file in client.ls(ns)]) == ([f"{ns}/full"], ["full/"])
+    assert fs.glob(f"{ns}/*/*") == fs.ls(f"{ns}/full", detail=False) == [f"{ns}/full/file"]
+    assert [fs.exists(f"{ns}/{path}") for path in ("empty", "full/empty", "full")] == [False, False, True]

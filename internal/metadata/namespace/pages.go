@@ -62,6 +62,14 @@ func (w *watch) verdict() error {
 func (w *watch) list(t tree, asked *pb.List) (*varvepb.ListResponse, error) {
 	q := cmp.Or(asked.CloneVT(), &pb.List{})
 	q.From = w.resume(q.From)
+	if len(q.Paths) > 0 {
+		found, err := t.lookUp(q.Paths)
+		if err != nil {
+			return nil, err
+		}
+		found.State = fmt.Appendf(nil, "\x00%d", w.began)
+		return found, w.verdict()
+	}
 	page, err := t.list(q)
 	if err != nil {
 		return nil, err

@@ -253,7 +253,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 			page.Next = []byte(path)
 			break
 		}
-		if file == nil || isMarker(path) && (q.GetRecursive() || path == prefix) {
+		if file == nil || isMarker(path) {
 			continue
 		}
 		if slash := strings.IndexByte(path[len(prefix):], '/'); slash >= 0 && !q.GetRecursive() {

@@ -265,10 +265,16 @@ class Client:
         raise NoSuchFile(f"there is nothing at {addresses[0]}")
 
     def _list(
-        self, at: Address, recursive: bool, metadata: bool = False, page_size: int = 1000, same: Same | None = None
+        self,
+        at: Address,
+        recursive: bool,
+        metadata: bool = False,
+        page_size: int = 1000,
+        same: Same | None = None,
+        start: str = "",
     ) -> Iterator[File]:
         """Yields the paths that start with the address's."""
-        start, same = "", same or self._same(at)
+        same = same or self._same(at)
         while True:
             request = {"ref": at.ref, "prefix": at.path, "recursive": recursive, "from": start, "limit": page_size}
             page = self._ask(at, "List", {**request, "metadata": metadata}, same)

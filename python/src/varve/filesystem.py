@@ -165,10 +165,10 @@ class VarveFileSystem(AbstractFileSystem):
         if isinstance(path, str) and not recursive and not has_magic(path):
             return self.cat_file(path, **options)
         path = list(path) if isinstance(path, Iterator) else path  # It may be read again.
-        return self._read_together(partial(super().cat, path, recursive, on_error, **options))
+        return self._read_together(path, partial(super().cat, path, recursive, on_error, **options))
 
-    def cat_ranges(self, *arguments: Any, **options: Any) -> Any:
-        return self._read_together(partial(super().cat_ranges, *arguments, **options))
+    def cat_ranges(self, paths: Any, *arguments: Any, **options: Any) -> Any:
+        return self._read_together(paths, partial(super().cat_ranges, paths, *arguments, **options))
 
     def get(
         self,
@@ -181,6 +181,7 @@ class VarveFileSystem(AbstractFileSystem):
     ) -> None:
         with self._bulk(callback) as call:
             call.top = None if isinstance(lpath, list) else Path(make_path_posix(os.fspath(lpath)))
+            self._look_up_together(call, rpath)
             super().get(*pair(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth), **options)
 
     def get_file(self, rpath: str, lpath: Any, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **_: Any) -> None:
@@ -457,13 +458,29 @@ class VarveFileSystem(AbstractFileSystem):
                 files = [replace(f, stamp=None) if call.looks.of_one_file(f.address.host) else f for f in call.downloads]
                 download(self.client._session, files, progress, self._workers)
 
-    def _read_together(self, read: Callable[[], Any]) -> Any:
+    def _read_together(self, paths: Any, read: Callable[[], Any]) -> Any:
         """A read of a branch or a transaction that a write has overtaken is made again."""
-        for _ in range(_READS - 1 if self._call is None else 0):
-            with suppress(Conflict), self._bulk():
+
+        def attempt() -> Any:
+            with self._bulk() as call:
+                self._look_up_together(call, paths)
                 return read()
-        with self._bulk():
-            return read()
+
+        for _ in range(_READS - 1 if self._call is None else 0):
+            with suppress(Conflict):
+                return attempt()
+        return attempt()
+
+    def _look_up_together(self, call: _Call, paths: Any) -> None:
+        """Those of a list that lie in a branch or a transaction. One that cannot be looked up fails when it is read."""
+        by_top: defaultdict[Address, list[str]] = defaultdict(list)
+        with suppress(Invalid, NotFound, Denied):
+            for path in paths if isinstance(paths, list | tuple) else ():
+                if not has_magic(name := self._strip_protocol(path)) and (at := self._locate(name)).path and self._looks(at):
+                    by_top[at.with_path("")].append(at.path)
+            for top, inner in by_top.items():
+                if len(set(inner)) > 1 and self._may_change(call, top):
+                    call.looks.stat_all(top, inner)
 
     def _publish_all(self, call: _Call, progress: Progress) -> None:
         if not call.moved.keys().isdisjoint(call.changes):

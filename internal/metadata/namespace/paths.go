@@ -1,0 +1,29 @@
+package namespace
+
+import (
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const maxPathsLookedUp = 1000
+
+// lookUp finds several files in one view of the rows. A transaction or a branch has no version to pin, so separate queries
+// could miss a file that is being moved between the paths.
+func (t tree) lookUp(paths []string) (*varvepb.ListResponse, error) {
+	if len(paths) > maxPathsLookedUp {
+		return nil, errs.New(errs.Invalid, "ask for at most %d paths at once", maxPathsLookedUp)
+	}
+	found := &varvepb.ListResponse{At: t.at}
+	for _, path := range paths {
+		if err := names.CheckPath(path); err != nil {
+			return nil, err
+		}
+		if file := t.file(path); file != nil {
+			listed := t.stamped(path, file)
+			listed.Etag = etag(file)
+			found.Files = append(found.Files, listed)
+		}
+	}
+	return found, nil
+}
