@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -60,6 +59,7 @@ func (c *Client) CreateKey(ctx context.Context, name string, options KeyOptions)
 }
 
 // UpdateKey changes a key's rights in the namespaces that are given, and leaves the others.
+// Unless it only adds to them, it is pending until every gateway has heard: see UnheardBy.
 func (c *Client) UpdateKey(ctx context.Context, name string, rights map[string]Right) (Key, error) {
 	grants, err := encodeRights(rights)
 	if err != nil {
@@ -68,26 +68,26 @@ func (c *Client) UpdateKey(ctx context.Context, name string, rights map[string]R
 	return c.changeKey(ctx, "UpdateKey", &varvepb.UpdateKeyRequest{Name: name, Grants: grants, SeenEpoch: new(uint64)}, "it is safe to set the same rights again")
 }
 
-// RevokeKey ends a key for good, within 10 seconds on every gateway that can reach the root group.
+// RevokeKey ends a key for good, and succeeds once every gateway refuses it. Until then it is pending: see UnheardBy.
+// It is no error that the name's last key has been revoked already.
 func (c *Client) RevokeKey(ctx context.Context, name string) error {
 	_, err := c.RevokeKeyEverywhere(ctx, name)
 	return err
 }
 
-// RevokeKeyEverywhere is RevokeKey, and names the gateways that could not be told. All others refuse the key from now on.
+// RevokeKeyEverywhere is RevokeKey, and also returns the UnheardBy of its error.
 func (c *Client) RevokeKeyEverywhere(ctx context.Context, name string) (unheardBy []string, err error) {
 	keys, err := c.ListKeys(ctx)
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(keys, func(key Key) bool { return key.Name == name })
-	if i < 0 {
-		return nil, errs.New(NotFound, "there is no key %.80q", name)
+	// By its access key, so that a late retry cannot revoke a successor of the same name. A name alone revokes nothing.
+	in := &varvepb.RevokeKeyRequest{Name: name}
+	if i := slices.IndexFunc(keys, func(key Key) bool { return key.Name == name }); i >= 0 {
+		in.AccessKey = keys[i].AccessKey
 	}
-	// By its access key, so that a late retry cannot revoke a successor of the same name.
-	var out varvepb.Key
-	err = c.change(ctx, "RevokeKey", &varvepb.RevokeKeyRequest{AccessKey: keys[i].AccessKey}, &out, "see whether the key is still listed, and revoke it again if so")
-	return out.UnheardBy, err
+	err = c.change(ctx, "RevokeKey", in, &varvepb.Key{}, "it is safe to repeat, unless the name has a new owner")
+	return UnheardBy(err), err
 }
 
 func (c *Client) changeKey(ctx context.Context, method string, in request, advice string) (Key, error) {
@@ -112,6 +112,7 @@ func (c *Client) ListKeys(ctx context.Context) ([]Key, error) {
 }
 
 // SetPublic opens a namespace to anonymous readers, or closes it again. It needs the admin right there.
+// To close it is pending until every gateway has heard: see UnheardBy.
 func (c *Client) SetPublic(ctx context.Context, namespace string, public bool) error {
 	if err := names.CheckNamespace(namespace); err != nil {
 		return err

@@ -34,7 +34,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, namespace, ref, name string
 }
 
 // DeleteSnapshot lets a snapshot's version expire like any other. The name stays taken.
-// It ends in Unknown while one of the namespace's replicas cannot be told, since that one may go on serving the snapshot.
+// It is pending while one of the namespace's replicas cannot be told: see UnheardBy.
 func (c *Client) DeleteSnapshot(ctx context.Context, namespace, name string) error {
 	if err := names.CheckNamespace(namespace); err != nil {
 		return err

@@ -32,6 +32,7 @@ type write struct {
 	brief bool
 	// removes says that the log's record is not enough. The gateway must also have told every replica.
 	removes bool
+	pending pending
 	// send makes one attempt.
 	send func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure
 }
@@ -49,10 +50,10 @@ func (w *write) run(ctx context.Context) (Outcome, error) {
 		var out varvepb.Outcome
 		f, doubt := w.resend(ctx, r, id, &out)
 		if f != nil && doubt && !f.err.Settled {
-			f = w.client.settle(ctx, r, w.namespace, id, &out, f, w.advice)
+			f = w.pending.note(w.client.settle(ctx, r, w.namespace, id, &out, f, w.advice))
 			if w.removes && (f == nil || f.err.Code == NotFound) {
 				if f, _ = w.resend(ctx, r, id, &out); f != nil && !f.err.Settled {
-					return Outcome{}, unknown(f.err, w.advice)
+					return Outcome{}, w.pending.result(&failure{err: unknown(f.err, w.advice)})
 				}
 			}
 		}
@@ -62,7 +63,7 @@ func (w *write) run(ctx context.Context) (Outcome, error) {
 		// Whatever progress this ID made has come to nothing, and earns the next one no more time.
 		r.deadline = deadline
 		if !w.client.mayStartOver(w.namespace, f) || !r.again(ctx, f) {
-			return Outcome{}, f.err
+			return Outcome{}, w.pending.result(f)
 		}
 	}
 }
@@ -70,7 +71,7 @@ func (w *write) run(ctx context.Context) (Outcome, error) {
 // resend repeats the request under one ID.
 func (w *write) resend(ctx context.Context, r *retrier, id *varvepb.RequestId, out *varvepb.Outcome) (last *failure, doubt bool) {
 	for {
-		f := r.try(func(gateway route) *failure { return w.send(gateway, id, out) })
+		f := w.pending.note(r.try(func(gateway route) *failure { return w.send(gateway, id, out) }))
 		r.record(ctx, f)
 		if f == nil {
 			return nil, false
@@ -104,7 +105,7 @@ func (c *Client) settle(ctx context.Context, r *retrier, namespace string, id *v
 ) *failure {
 	in := &varvepb.SettleRequest{Namespace: namespace, RequestId: id}
 	f, _ := r.run(ctx, func(gateway route) *failure { return c.call(ctx, gateway, "Settle", in, out) })
-	if f == nil || f.err.Settled {
+	if f == nil || f.err.Settled || len(f.err.UnheardBy) > 0 {
 		return f
 	}
 	if f.err.StaleRequest {
@@ -141,14 +142,12 @@ func (c *Client) applied(namespace string, id *varvepb.RequestId, out *varvepb.O
 
 // change calls a method that is safe to repeat, but that has no request ID to settle.
 func (c *Client) change(ctx context.Context, method string, in request, out reply, advice string) error {
-	f, doubt := c.runChange(ctx, in, func(gateway route) *failure { return c.call(ctx, gateway, method, in, out) })
-	switch {
-	case f == nil:
-		return nil
-	case doubt && !f.err.Settled:
+	var p pending
+	f, doubt := c.runChange(ctx, in, func(gateway route) *failure { return p.note(c.call(ctx, gateway, method, in, out)) })
+	if f != nil && doubt && !f.err.Settled && p.last == nil {
 		return unknown(f.err, advice)
 	}
-	return f.err
+	return p.result(f)
 }
 
 // runChange runs the attempts at a change to the cluster's map. One that can be undone names the epoch that it was made at, so that

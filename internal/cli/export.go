@@ -98,15 +98,15 @@ func (c *copyCheck) run(ctx context.Context, manifest, digest string) error {
 	if err != nil {
 		return err
 	}
-	// The digest is of the manifest as Varve writes it, in which the last line ends as all others do.
-	if text = bytes.TrimRight(text, "\n"); len(text) > 0 {
-		text = append(text, '\n')
-	}
+	text = asWritten(text)
 	if c.Digest = fmt.Sprintf("%x", sha256.Sum256(text)); digest != "" && digest != c.Digest {
 		return errs.New(errs.Damaged, "the manifest's digest is sha256:%s, and not the one that was given", c.Digest)
 	}
 	if err := c.listFolder(); err != nil {
 		return err
+	}
+	if len(text) == 0 && digest == "" && len(c.unseen) > 0 {
+		return invalid("%s is empty, and so is no manifest of %s", manifest, c.folder)
 	}
 	blocks := map[string][]client.Block{}
 	files := layout{place: func(path, local string) {
@@ -127,6 +127,16 @@ func (c *copyCheck) run(ctx context.Context, manifest, digest string) error {
 	}
 	files.finish()
 	return c.verdict(ctx)
+}
+
+// asWritten returns a manifest without the blanks that an editor may add or drop, which is what its digest is of.
+func asWritten(saved []byte) (text []byte) {
+	for line := range bytes.Lines(saved) {
+		if line = bytes.TrimSpace(line); len(line) > 0 {
+			text = append(append(text, line...), '\n')
+		}
+	}
+	return text
 }
 
 func (c *copyCheck) verdict(ctx context.Context) error {

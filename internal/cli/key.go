@@ -18,7 +18,7 @@ import (
 func (a *app) keyCommand() *cobra.Command {
 	return parent("key", "Create, list, change and revoke access keys",
 		a.keyCreateCommand(), a.reading("ls", "List the keys, without their secrets", 0, a.listKeys), a.keySetCommand(),
-		a.writing("rm NAME", "Revoke a key for good; every gateway refuses it within 10 seconds", 1, a.revokeKey))
+		a.writing("rm NAME", "Revoke a key for good; it is pending until every gateway refuses it", 1, a.revokeKey))
 }
 
 // addRightsFlags returns what reads them. Of two rights in one namespace, the greater counts.
@@ -131,15 +131,10 @@ func (a *app) listKeys(ctx context.Context, c *client.Client, _ []string) error 
 }
 
 func (a *app) revokeKey(ctx context.Context, c *client.Client, args []string) error {
-	unheardBy, err := c.RevokeKeyEverywhere(ctx, args[0])
-	if err != nil {
+	if err := c.RevokeKey(ctx, args[0]); err != nil {
 		return err
 	}
-	return a.print(map[string]any{"revoked": args[0], "unheard_by": append([]string{}, unheardBy...)}, func(p page) {
-		if p.line("revoked the key %s", args[0]); len(unheardBy) > 0 {
-			p.line("these gateways could not be told, and take it for as long as they run cut off from the others: %s", strings.Join(unheardBy, ", "))
-		}
-	})
+	return a.print(map[string]any{"revoked": args[0], "unheard_by": []string{}}, func(p page) { p.line("revoked the key %s; every gateway refuses it", args[0]) })
 }
 
 func describeKey(p page, key client.Key) {

@@ -43,6 +43,8 @@ type errorJSON struct {
 	Head         uint64     `json:"head,omitempty"`
 	RetryAfterMs uint32     `json:"retry_after_ms,omitempty"`
 	RequestID    string     `json:"request_id,omitempty"`
+	// UnheardBy is set if a removal is pending.
+	UnheardBy []string `json:"unheard_by,omitempty"`
 }
 
 type pathJSON struct {
@@ -54,7 +56,8 @@ type pathJSON struct {
 func (a *app) report(err error) int {
 	e := errs.From(err, codeFailed)
 	out := errorJSON{Code: e.Code, Message: e.Message, Advice: a.advice(e), Head: e.Head, RetryAfterMs: e.RetryAfterMs, RequestID: e.RequestId}
-	switch {
+	switch out.UnheardBy = e.UnheardBy; {
+	case len(e.UnheardBy) > 0:
 	case a.interrupted && e.Code == errs.Unknown:
 		out.Message = "interrupted: " + e.Message
 	case a.interrupted && (e.Code == errs.Unavailable || e.Code == errs.Overloaded):
@@ -77,7 +80,7 @@ func (a *app) report(err error) int {
 
 func (e errorJSON) text() string {
 	var text strings.Builder
-	if strings.HasPrefix(e.Message, "interrupted") {
+	if strings.HasPrefix(e.Message, "interrupted") || len(e.UnheardBy) > 0 {
 		fmt.Fprintf(&text, "varve: %s\n", e.Message)
 	} else {
 		fmt.Fprintf(&text, "varve: %s: %s\n", e.Code, e.Message)

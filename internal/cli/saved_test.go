@@ -31,7 +31,7 @@ func asEditorsSave(t *testing.T, file string, try func(form string)) {
 	}
 	for form, text := range map[string]string{
 		"marked": "\ufeff" + clean, "CRLF": windows, "marked CRLF": "\ufeff" + windows, "CR": strings.ReplaceAll(clean, "\n", "\r"),
-		"UTF-16LE": wide(unicode.LittleEndian), "UTF-16BE": wide(unicode.BigEndian), "unended": strings.TrimSuffix(clean, "\n"), "padded": clean + "\r\n\n",
+		"UTF-16LE": wide(unicode.LittleEndian), "UTF-16BE": wide(unicode.BigEndian), "unended": strings.TrimSuffix(clean, "\n"), "padded": strings.ReplaceAll(clean, "\n", " \n") + " \r\n\n",
 	} {
 		must(t, os.WriteFile(file, []byte(text), 0o600))
 		try(form)
@@ -72,7 +72,7 @@ func TestATextFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 	asEditorsSave(t, manifest, func(string) { wantOffline(t, 0, "--manifest", manifest, "--digest", digest, dir+"/copy") })
 
 	t.Log("A line that is not as Varve writes it is the manifest's fault, and not the data's.")
-	for _, text := range []string{"x" + string(clean), string(clean[1:]), strings.ToUpper(string(clean)), strings.Replace(string(clean), " 65536 ", " -65536 ", 1)} {
+	for _, text := range []string{"", "x" + string(clean), string(clean[1:]), strings.ToUpper(string(clean)), strings.Replace(string(clean), " 65536 ", " -65536 ", 1)} {
 		must(t, os.WriteFile(manifest, []byte(text), 0o600))
 		wantOffline(t, 2, "--manifest", manifest, dir+"/copy")
 	}

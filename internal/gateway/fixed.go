@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -81,25 +80,20 @@ func (g *Gateway) withdrawNamespace(ctx context.Context, ns *clusterpb.Namespace
 	return g.errUnheard("namespace", ns.Name, g.meta.Withdraw(ctx, ns, "", nil))
 }
 
-// withdrawLast is withdrawNamespace for the one that had a name last, if the name rests or is retired.
+// withdrawLast is withdrawNamespace for the one that had a name last.
 func (g *Gateway) withdrawLast(ctx context.Context, name string) error {
 	var last *clusterpb.Namespace
-	m := g.maps.Map()
-	for _, ns := range m.Namespaces() {
+	for _, ns := range g.maps.Map().Namespaces() {
 		if ns.Name == name && ns.Tombstone != nil && ns.Epoch > last.GetEpoch() {
 			last = ns
 		}
 	}
-	if !last.GetTombstone().GetNameRetired() && last.GetRestsUntil() <= m.RestClock().GetNow() {
+	if last == nil {
 		return nil
 	}
 	return g.withdrawNamespace(ctx, last)
 }
 
 func (g *Gateway) errUnheard(kind, name string, replicas []uint64) error {
-	if len(replicas) == 0 {
-		return nil
-	}
-	return errs.New(errs.Unknown, "%s %q is removed, but %s cannot be told, and may go on serving it if it is only cut off; `varve status` says which nodes are down", kind, name,
-		strings.Join(g.replicaNames(replicas), " and "))
+	return errs.Pending(g.replicaNames(replicas), "%s %q is removed", kind, name)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 )
 
@@ -34,9 +33,11 @@ func TestAGatewayThatWasCutOffCopiesNothingFromASourceThatTheKeyHasLost(t *testi
 	key := l.newKey("lab", client.KeyOptions{Rights: map[string]client.Right{"tiles": client.WriteRight, "later": client.ReadRight}})
 	gateway := l.startBareGateway(key)
 	l.partition(func(from, to string) bool { return from == gateway.Advertise || to == gateway.Advertise })
-	_, err := l.admin.UpdateKey(ctx, "lab", map[string]client.Right{"later": client.NoRight})
-	must(t, err)
-	_, err = l.admin.CreateNamespace(ctx, "later", client.CreateOptions{})
+	l.awaitPending(gateway, func(c *client.Client) error {
+		_, err := c.UpdateKey(ctx, "lab", map[string]client.Right{"later": client.NoRight})
+		return err
+	})
+	_, err := l.admin.CreateNamespace(ctx, "later", client.CreateOptions{})
 	must(t, err)
 	_, err = l.admin.Publish(ctx, "later", []client.Change{client.Put("a", client.Bytes([]byte("a")))}, client.PublishOptions{})
 	must(t, err)
@@ -63,31 +64,67 @@ func TestAGatewayThatWasCutOffCopiesNothingFromASourceThatTheKeyHasLost(t *testi
 }
 
 // A gateway that reaches nobody cannot tell that from an outage of the root, in which the keys that it knows must work.
-func TestARevocationNamesTheGatewaysThatHaveNotHeardOfIt(t *testing.T) {
+func TestToTakeAccessAwayIsPendingUntilEveryGatewayHasHeard(t *testing.T) {
 	l, ctx := newLocked(t), t.Context()
+	must(t, l.admin.SetPublic(ctx, "tiles", true))
+	lab := l.newKey("lab", client.KeyOptions{Rights: map[string]client.Right{"tiles": client.WriteRight}})
 	key := l.newKey("stolen", client.KeyOptions{Admin: true})
 	gateway := l.startBareGateway(key)
 	l.partition(func(from, to string) bool { return from == gateway.Advertise || to == gateway.Advertise })
-	unheard, err := l.admin.RevokeKeyEverywhere(ctx, "stolen")
-	if must(t, err); !slices.Contains(unheard, gateway.Name) {
-		t.Errorf("the gateways that have not heard are said to be %v", unheard)
+	_, err := l.admin.UpdateKey(ctx, "lab", map[string]client.Right{"other": client.ReadRight})
+	must(t, err)
+	withdrawals := []func(*client.Client) error{
+		func(c *client.Client) error { return c.RevokeKey(ctx, "stolen") },
+		func(c *client.Client) error { return c.SetPublic(ctx, "tiles", false) },
+		func(c *client.Client) error {
+			_, err := c.UpdateKey(ctx, "lab", map[string]client.Right{"tiles": client.NoRight})
+			return err
+		},
 	}
-	for _, p := range l.nodes {
-		if a := l.send(key, p, "GET /tiles", nil); a.status != http.StatusForbidden && !slices.Contains(unheard, p.Name) {
-			t.Errorf("%s is said to have heard, and gives %d", p.Name, a.status)
+	for _, withdraw := range withdrawals {
+		l.awaitPending(gateway, withdraw)
+		unheard := l.awaitPending(gateway, withdraw) // A repeat finds it done, and must not say so either.
+		for _, p := range l.nodes {
+			if a := l.send(key, p, "GET /tiles", nil); a.status != http.StatusForbidden && !slices.Contains(unheard, p.Name) {
+				t.Errorf("%s is said to have heard, and gives %d", p.Name, a.status)
+			}
 		}
 	}
-	a := l.send(key, gateway, "POST /v1/ListNodes", strings.NewReader("{}"))
-	knownbug.Expect(t, "revoked-while-cut-off", a.status == http.StatusOK, "a gateway that is cut off takes a key that has been revoked")
 
 	l.heal()
-	l.await("every gateway has heard", func() bool {
-		a := l.send(l.first, l.nodes[0], "POST /v1/RevokeKey", strings.NewReader(`{"access_key": "`+key.AccessKey+`"}`))
-		return a.status == http.StatusOK && !strings.Contains(a.body, gateway.Name)
-	})
-	if a := l.send(key, gateway, "GET /tiles", nil); a.status != http.StatusForbidden {
-		t.Errorf("the gateway is said to have heard, and gives %d", a.status)
+	for _, withdraw := range withdrawals {
+		l.await("every gateway has heard", func() bool { return withdraw(l.admin) == nil })
 	}
+	l.partition(func(from, to string) bool {
+		return from != tester && (from == gateway.Advertise || to == gateway.Advertise)
+	})
+	for _, former := range []client.Key{key, lab} {
+		if a := l.send(former, gateway, "GET /tiles", nil); a.status == http.StatusOK {
+			t.Errorf("the gateway is said to have heard, and lets %s in", former.Name)
+		}
+	}
+	if err := l.admin.RevokeKey(ctx, "never"); client.Code(err) != client.NotFound {
+		t.Errorf("a name that no key has had gives %v", err)
+	}
+}
+
+// awaitPending makes a withdrawal with little patience, until it has reached the root. It returns who has not heard.
+func (l locked) awaitPending(unheard *process, withdraw func(*client.Client) error) []string {
+	l.t.Helper()
+	c, err := client.New(client.Config{
+		Endpoints: []string{"http://" + l.nodes[0].Advertise}, OnlyEndpoints: true, Transport: l.transport(), RetryBudget: time.Millisecond,
+		AccessKey: l.first.AccessKey, SecretKey: l.first.SecretKey,
+	})
+	must(l.t, err)
+	defer c.Close()
+	l.await("an answer", func() bool {
+		err = withdraw(c)
+		return client.UnheardBy(err) != nil || client.Code(err) != client.Unavailable && client.Code(err) != client.Unknown
+	})
+	if !slices.Contains(client.UnheardBy(err), unheard.Name) || client.Code(err) != client.Unknown || !strings.Contains(err.Error(), "pending: ") {
+		l.t.Fatalf("it gave %v, while %s is cut off", err, unheard.Name)
+	}
+	return client.UnheardBy(err)
 }
 
 // visitConsole makes one request with a session's cookie, if there is one.

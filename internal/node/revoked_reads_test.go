@@ -20,7 +20,7 @@ func TestAGatewayThatWasCutOffShowsARevokedKeyNothingThatCameLater(t *testing.T)
 	l.await("the gateway knows the key", func() bool { return l.send(thief, gateway, "GET /tiles", nil).status == http.StatusOK })
 
 	l.partition(func(from, to string) bool { return from == gateway.Advertise || to == gateway.Advertise })
-	must(t, l.admin.RevokeKey(t.Context(), "stolen"))
+	l.awaitPending(gateway, func(c *client.Client) error { return c.RevokeKey(t.Context(), "stolen") })
 	_, err := l.admin.CreateNamespace(t.Context(), "later", client.CreateOptions{})
 	must(t, err)
 	_, err = l.admin.Publish(t.Context(), "later", []client.Change{client.Put("a", client.Bytes([]byte("a")))}, client.PublishOptions{})

@@ -99,7 +99,7 @@ func TestAGatewayThatWasCutOffObeysNoOrderOfAKeyThatHasLostItsRight(t *testing.T
 	l.await("the gateway knows the keys", func() bool { return l.send(former, gateway, "GET /tiles", nil).status == http.StatusOK })
 
 	l.partition(func(from, to string) bool { return from == gateway.Advertise || to == gateway.Advertise })
-	must(t, l.admin.RevokeKey(t.Context(), "stolen"))
+	l.awaitPending(gateway, func(c *client.Client) error { return c.RevokeKey(t.Context(), "stolen") })
 	must(t, l.admin.DeleteNamespace(t.Context(), "tiles"))
 	l.await("the name has a new owner", func() bool {
 		_, err := l.admin.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Reuse: true})

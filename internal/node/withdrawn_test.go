@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -32,7 +31,7 @@ func (l laggard) wantUnheard(ref string, remove func(*client.Client) error) {
 	var err error
 	c := l.hasty()
 	l.await("the removal reaches the log", func() bool { err = remove(c); return client.Code(err) != client.Unavailable })
-	if l.t.Log(err); client.Code(err) != client.Unknown {
+	if l.t.Log(err); client.Code(err) != client.Unknown || client.UnheardBy(err) != nil && !slices.Contains(client.UnheardBy(err), l.follower.Name) {
 		l.t.Fatalf("the removal gave %v, and %s then gave %q at a replica that is cut off", err, ref, l.answer(l.t.Context(), ref))
 	}
 	l.await("the others have applied the removal", func() bool {
@@ -142,11 +141,25 @@ func TestTheDeletionOfANamespaceThatHadASnapshotWaitsForAReplicaThatHasBeenRepla
 	l.await("a repeat says that it is gone", func() bool { return client.Code(l.far.DeleteNamespace(ctx, "tiles")) == client.NotFound })
 }
 
-// To wait for longer would be to wait for ever for a node that has died (journal, bug 21).
-func TestARemovalDoesNotWaitForAReplicaWhoseNodeIsWrittenOff(t *testing.T) {
-	l := newReplacedLaggard(t, 10*time.Second)
+// A node that has been silent for long may still be only cut off. That it is gone for good takes an operator's word.
+func TestARemovalIsPendingForANodeThatIsWrittenOffUntilThatIsRemoved(t *testing.T) {
+	l, ctx := newReplacedLaggard(t, 10*time.Second), t.Context()
+	l.await("the follower is written off", func() bool {
+		return !slices.ContainsFunc(l.fellows, func(p *process) bool { return !l.mapAt(p).NodeNamed(l.follower.Name).GetWrittenOff() })
+	})
+	l.wantUnheard("draft", func(c *client.Client) error {
+		err := c.DeleteSnapshot(ctx, "tiles", "draft")
+		if client.Code(err) == client.Unknown && !slices.Equal(client.UnheardBy(err), []string{l.follower.Name}) {
+			t.Errorf("it is not said to be pending for just %s: %v", l.follower.Name, err)
+		}
+		return err
+	})
+	must(t, l.follower.stop())
+	l.await("the node is removed", func() bool {
+		_, err := l.far.RemoveNode(ctx, l.follower.Name, client.RemoveOptions{Force: true})
+		return err == nil
+	})
 	l.awaitRemoval("draft")
-	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removed snapshot reads at a replica that has been cut off for so long that its node was written off")
 }
 
 // Callers take Settle's word for the request's own.
@@ -174,7 +187,8 @@ func TestSettleWaitsForTheReplicasAsTheRemovalDid(t *testing.T) {
 	l.await("it is settled", func() bool { return post("Settle", request+"}").status == http.StatusOK })
 }
 
-// The copy answers for the replica, and nothing tells the cluster that the original runs too.
+// Two running copies of one disk lie outside the faults that count: the copy answers for the replica, and nothing tells the
+// cluster that the original runs too. Even so, the original serves only what the snapshot held.
 func TestARemovalDoesNotWaitForTheOriginalOfACopiedNode(t *testing.T) {
 	s := newSite(t)
 	s.replaceAfter, s.adjustFounded = time.Hour, func(config *node.Config) { config.FS = vfs.NewCrashableMem() }
@@ -186,5 +200,7 @@ func TestARemovalDoesNotWaitForTheOriginalOfACopiedNode(t *testing.T) {
 	copied.FS, copied.Advertise = l.follower.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), "copy:1"
 	l.start(copied)
 	l.awaitRemoval("draft")
-	knownbug.Expect(t, "21", l.answer(t.Context(), "draft") == "old", "a removed snapshot reads at the original of a copied node, which is cut off")
+	if got := l.answer(t.Context(), "draft"); got != "old" {
+		t.Errorf("the original, which has heard nothing, gave %q", got)
+	}
 }

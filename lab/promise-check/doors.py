@@ -6,10 +6,11 @@ import tempfile
 from pathlib import Path
 
 import wire
+from cluster import tries
 from load import Client, Job, put
 from model import TXN_LIFE, content, digest
 from s3 import S3Job
-from wire import now
+from wire import NO_ANSWER, now
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python" / "src"))
 import varve  # noqa: E402
@@ -147,11 +148,16 @@ class Locksmith(Client):
         return client.put_object(write) if isinstance(client, S3Job) else client.attempt(write)
 
     def revoke(self, key):
-        (*_, call), reply = self.until_answered("RevokeKey", name=key["name"], access_key=key["access_key"])
-        if call["code"] == "ok":
-            key["unheard_by"] = reply.get("unheard_by", [])
+        """The key is revoked once the answer is a success, or is pending and names the gateways that have not heard."""
+        for _ in tries(60):
+            call, _ = self.rpc("RevokeKey", name=key["name"], access_key=key["access_key"])
+            if call["code"] not in NO_ANSWER or "unheard_by" in call:
+                break
+        call = {"unheard_by": [], "revoked": call["code"] == "ok" or "unheard_by" in call} | call
+        if call["revoked"]:
+            key["unheard_by"] = call["unheard_by"]
             self.run.revoked.append((key, call["t1"]))
-        return call | {"unheard_by": (reply or {}).get("unheard_by", [])}
+        return call
 
     def try_revoked(self, key, since, node=None, **more):
         self.rec["revoked"].append(call := self.read(key, "keep", node) | {"key": key["name"], "since": since, "unheard_by": key["unheard_by"], **more})

@@ -224,7 +224,7 @@ class Visitor(Locksmith):
         if jar := got.get("Set-Cookie"):
             self.run.observe("P84", "the cookie hides from scripts, and holds no secret", "HttpOnly" in jar and key["secret_key"] not in jar, [True], key["name"])
             self.look_round(jar.split(";")[0])
-        if self.revoke(key)["code"] == "ok" and jar and self.read(key, "keep", node := self.rng.choice(self.run.everyone))["code"] == "denied":
+        if self.revoke(key)["revoked"] and jar and self.read(key, "keep", node := self.rng.choice(self.run.everyone))["code"] == "denied":
             call, _ = wire.call(self.run.config, node.url + "/_console/ns/keep/download?path=k/00", "GET", None, {"Cookie": jar.split(";")[0]}, 20, False)
             if not any(node.name in f.get("lost", [node.name]) and f["t1"] > call["t0"] - 20 for f in self.rec["faults"] if f["kind"] not in CONNECTED):
                 self.run.observe("P84", "a session ends with its key", call["code"] == "ok", [False], call)
@@ -294,7 +294,9 @@ class Pedant(CommandJob):
             return Client(self.run, timeout=20).rpc("UpdateKey", name=key["name"], grants=[{"namespace": self.ns, "right": right}], **epoch)[0]
         epochs = []
         for right in ("WRITE", "READ"):
-            if (asked := order(right))["code"] != "conflict" or order(right, seen_epoch=asked["head"])["code"] != "ok":
+            if (asked := order(right))["code"] != "conflict":
+                break
+            if (made := order(right, seen_epoch=asked["head"]))["code"] != "ok" and "unheard_by" not in made:
                 break
             epochs.append(asked["head"])
         else:

@@ -12,7 +12,7 @@ from signal import SIGTERM
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob
 from faults import HEAL_WITHIN, fault, stop
-from judge import NAMED_GATEWAY, WAITS_FOR_A_VOTER
+from judge import WAITS_FOR_A_VOTER
 from load import Client, Job, put
 from model import KIB, MIB, content
 from rare import RareFault, rot
@@ -274,7 +274,7 @@ class LossFault(RareFault):
         smith.read(key, "keep", node)
         self.net.cut([node], root)
         smith.gateways, smith.node = root, root[0]
-        if smith.revoke(key)["code"] != "ok":
+        if not smith.revoke(key)["revoked"]:
             return "the key was not revoked"
         time.sleep(10)
         for restart in (False, True):
@@ -294,15 +294,16 @@ class LossFault(RareFault):
         self.net.cut([node])
         smith.gateways = self.net.rest([node])
         smith.node = smith.gateways[0]
-        if (revocation := smith.revoke(key))["code"] != "ok":
+        if not (revocation := smith.revoke(key))["revoked"]:
             return "the key was not revoked"
         time.sleep(10)
         call, _ = smith.holding(key, "keep", Job, node).rpc("List", ref="cited", prefix="k/")
-        known = call["code"] == "ok" and node.name in revocation["unheard_by"]
-        smith.expect("P57", NAMED_GATEWAY if known else "a revoked key opens no gateway that is cut off from all", call, "denied")
+        if revocation["code"] == "ok" or node.name not in revocation["unheard_by"]:
+            smith.expect("P57", "a revoked key opens no gateway that is cut off from all", call, "denied")
+        self.run.observe("P101", "a revocation is pending while a gateway is cut off", revocation["code"], ["unknown"], revocation)
         for other in smith.gateways:
             smith.try_revoked(key, revocation["t1"], other, connected=True)
-        self.run.mend()  # The excuse ends with the cut.
+        self.run.mend()  # It is pending for no longer than the cut.
         since = now()
         for _ in tries(12, .5):
             smith.try_revoked(key, since, node, connected=True)

@@ -246,7 +246,7 @@ class MachineFault(LossFault):
             def body():
                 yield data[:-1]
                 revoked.wait(60)
-                if revocation.get("code") == "ok" and gateway.name not in revocation["unheard_by"]:
+                if revocation.get("revoked") and gateway.name not in revocation["unheard_by"]:
                     write["forbidden"] = "P61"
                 yield data[-1:]
             client.upload(write, body(), len(data))
@@ -258,7 +258,7 @@ class MachineFault(LossFault):
             revoked.set()
             self.cut_power([node])
         together(revoke, *[functools.partial(upload, gateway) for gateway in self.gateways_but([node])])
-        if revocation["code"] != "ok":
+        if not revocation["revoked"]:
             return "the key was not revoked"
         node.start()
         for _ in tries(8, .3):

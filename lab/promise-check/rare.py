@@ -209,7 +209,7 @@ class RareFault(Fault):
         smith.read(key, "keep", node)
         node.take_image() if old else self.net.cut([node])
         smith.gateways, smith.node = self.net.rest([node]), self.followers[0]
-        if smith.revoke(key)["code"] != "ok":
+        if not smith.revoke(key)["revoked"]:
             return "the key was not revoked"
         if old:
             self.lose_disk(node, old=True)

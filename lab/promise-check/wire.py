@@ -17,7 +17,7 @@ NO_ANSWER = DOUBT | REFUSALS | {"unsent"}  # "unsent" is no connection
 EXITS = {"failed": 1, "invalid": 2, "conflict": 3, "not_found": 4, "unknown": 6, "denied": 7, "damaged": 8} | dict.fromkeys(REFUSALS, 5)
 S3_CODES = {"InternalError": "unknown", "ObjectDamaged": "damaged", "SlowDown": "overloaded", "ServiceUnavailable": "unavailable"}
 S3_STATUSES = {400: "invalid", 403: "denied", 404: "not_found", 405: "invalid", 409: "conflict", 410: "not_found", 412: "conflict", 507: "full"}
-FLAGS = ("head", "settled", "stale_request", "in_progress", "retry_after_ms")
+FLAGS = ("head", "settled", "stale_request", "in_progress", "retry_after_ms", "unheard_by")
 
 
 @functools.cache

@@ -5,6 +5,7 @@ package errs
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"time"
 
@@ -39,6 +40,18 @@ func New(code, format string, args ...any) *Error {
 // NeverFits returns a Full that no waiting cures, and that therefore has no time to retry. Its message must say what does.
 func NeverFits(format string, args ...any) *Error {
 	return &Error{Code: Full, Message: fmt.Sprintf(format, args...)}
+}
+
+// Pending returns the answer to a removal that is applied, while some nodes have not heard of it. With none it returns nil.
+func Pending(unheardBy []string, format string, args ...any) error {
+	if len(unheardBy) == 0 {
+		return nil
+	}
+	err := New(Unknown, "pending: %s, but %s cannot be told, and may go on as before while cut off; "+
+		"repeat this until it is no longer pending, and run `varve node rm` for a node that is gone for good",
+		fmt.Sprintf(format, args...), strings.Join(unheardBy, " and "))
+	err.UnheardBy = unheardBy
+	return err
 }
 
 func retryAfter(code string) time.Duration {

@@ -64,9 +64,15 @@ func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*va
 	})
 }
 
-// RevokeKey ends a key for good. Its name may be given to another.
+// RevokeKey ends a key for good. Its name may be given to another. A name that only revoked keys have had is no error, so that a
+// revocation which is pending can be repeated by it.
 func (g *Guard) RevokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest) (*varvepb.Key, error) {
 	return g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
+		if r.AccessKey == "" && m.KeyNamed(r.Name) == nil {
+			if i := slices.IndexFunc(m.Keys(), func(key *clusterpb.Key) bool { return key.Name == r.Name }); i >= 0 {
+				return find(m.Keys()[i], r.Name)
+			}
+		}
 		key, err := find(keyIn(m, cmp.Or(r.AccessKey, m.KeyNamed(r.Name).GetAccessKey())), cmp.Or(r.Name, r.AccessKey))
 		if err != nil {
 			return nil, err

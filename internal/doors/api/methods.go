@@ -15,14 +15,7 @@ type rule[In any] func(context.Context, access.Caller, In) error
 
 func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 	g := d.gateway
-	// A gateway that is cut off goes on taking the keys that it knows, so the answer says which may be.
-	revokeKey := func(ctx context.Context, r *varvepb.RevokeKeyRequest) (*varvepb.Key, error) {
-		key, err := d.guard.RevokeKey(ctx, r)
-		if err == nil {
-			key.UnheardBy = f.TellGateways(ctx)
-		}
-		return key, err
-	}
+	w := withdrawals{d.guard, f}
 	listLost := func(ctx context.Context, r *varvepb.ListLostRequest) (*varvepb.ListLostResponse, error) {
 		return g.ListLost(ctx, r, f.Unmarked(ctx))
 	}
@@ -34,14 +27,14 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		"RemoveNode": method(f.RemoveNode, operator),
 		"OkToStop":   method(f.OkToStop, operator),
 		"CreateKey":  method(d.guard.CreateKey, operator),
-		"UpdateKey":  method(d.guard.UpdateKey, operator),
-		"RevokeKey":  method(revokeKey, operator),
+		"UpdateKey":  method(w.updateKey, operator),
+		"RevokeKey":  method(w.revokeKey, operator),
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
 		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),
 		"UpdateNamespace": method(g.UpdateNamespace, named[*varvepb.UpdateNamespaceRequest](access.Admin)),
 		"DeleteNamespace": method(g.DeleteNamespace, named[*varvepb.DeleteNamespaceRequest](access.Admin)),
-		"SetPublic":       method(d.guard.SetPublic, owner),
+		"SetPublic":       method(w.setPublic, owner),
 		"DeleteSnapshot":  method(g.DeleteSnapshot, owner),
 		"Audit":           method(g.Audit, owner),
 

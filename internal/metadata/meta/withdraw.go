@@ -31,7 +31,7 @@ const (
 )
 
 // Withdraw tells of a committed removal: of a snapshot, or of the namespace if that is "". It tells the replicas that `ns` lists,
-// the former ones too, and those that are given, and returns the ones that have not heard, unless the cluster has given them up.
+// the former ones too, and those that are given, and returns the ones that have not heard, unless they are gone for good.
 func (c *Client) Withdraw(ctx context.Context, ns *clusterpb.Namespace, snapshot string, voters []uint64) (unheard []uint64) {
 	replicas := slices.Concat(ns.Replicas, ns.Former, voters)
 	for _, replica := range ns.ReplicaSet.GetReplicas() {
@@ -57,11 +57,10 @@ func (c *Client) Withdraw(ctx context.Context, ns *clusterpb.Namespace, snapshot
 	return slices.DeleteFunc(replicas, func(replica uint64) bool { return replica == 0 })
 }
 
-// givenUp is what keeps a node that has died from holding up removals until an operator comes. That a replica has been replaced
-// is not enough: its node may be cut off, and know nothing of that.
+// givenUp reports whether a replica is known to serve no more. That it has been replaced, or its node written off, is not
+// enough: the node may be cut off, and know nothing of that.
 func givenUp(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
-	node := m.Node(id.Peer().Node)
-	return m.Left(group, id) && !m.Former(group, id) || m.Lost(group, id) || node.GetDown() && node.GetWrittenOff()
+	return m.Left(group, id) && !m.Former(group, id) || m.Lost(group, id)
 }
 
 // tell tries the replica's own node, and then a few others too.
