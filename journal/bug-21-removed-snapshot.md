@@ -64,3 +64,5 @@ In an outage a gateway's first read waits 4 to 6 s, and each costs about 30 smal
 **While one replica is dead, removals end in `unknown`**, after the client's whole time for retries: until it is back, or its node is written off or removed. By default that is ten minutes, where its replacement used to end the wait after one.
 A removal takes one more fresh read, and a call to each replica. Each move of a replica takes one more change of the map, which has a new field and a new act for it.
 That call is new. A node of ac70e00 counts as told once it has applied the removal. A removal's entry and its recorded outcome have one new field each.
+
+Since [108](108-what-a-command-has-seen.md) a write-off no longer ends the wait, and the answer says "pending".

@@ -15,3 +15,5 @@ All the others refuse the key from the moment of the answer, where they had 10 s
 **Test.** `TestARevocationNamesTheGatewaysThatHaveNotHeardOfIt`, which marks the rest as an expected failure. `revoked_behind_a_cut` of `make promise-check` reports it by name, and excuses only a gateway that the answer named.
 
 **Cost.** A revocation calls every gateway, and takes 2 s while one is down. Its reply has one new field.
+
+Since [108](108-what-a-command-has-seen.md) the revocation is pending, and no success, until every gateway has heard.
