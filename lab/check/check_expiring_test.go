@@ -115,6 +115,31 @@ func TestTheirsMayMeetAConflictWhereItMovedAFile(t *testing.T) {
 	}
 }
 
+// inArray has the commit of version 2 write an array's metadata, and the given transaction a chunk.
+func (s *sequel) inArray(begin *Call) {
+	w := s.Writes[s.winner.Write]
+	w.Changes = append(w.Changes, Change{Path: arrayMetadata, Content: &Content{3, 30}})
+	s.put(begin).Path = arrayFolder + "f0"
+}
+
+func TestATransactionInAChangedArrayMayLoseButNotWin(t *testing.T) {
+	breaches := func(side string, wins bool) (n int) {
+		s := newSequel()
+		s.inArray(s.losing)
+		s.Writes[s.lost.Write].OnConflict, s.lost.Files = side, []File{{Path: arrayMetadata, Version: 2}}
+		if wins {
+			s.lost.Code = codeLost
+			s.landed(s.losing)
+		}
+		return len(slices.DeleteFunc(Check(s.record, nil).Breaches, func(b Breach) bool { return b.Promise != firstCommitter }))
+	}
+	for _, side := range []string{"", "ours", "theirs"} {
+		if losing, winning := breaches(side, false), breaches(side, true); losing != 0 || winning != 1 {
+			t.Errorf("with the side %q, to lose makes %d breaches, and to win %d", side, losing, winning)
+		}
+	}
+}
+
 // put returns the one change that begin made.
 func (s *sequel) put(begin *Call) *Change { return &s.Writes[begin.Write+1].Changes[0] }
 

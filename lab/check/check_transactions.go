@@ -94,6 +94,9 @@ func (c *checker) land(txn *transaction, version uint64) tree {
 			}
 		}
 	}
+	if txn.commit.OnConflict != string(client.Ours) || !slices.Contains(claims, arrayFolder) {
+		c.checkArray(txn, claims, version)
+	}
 	if txn.commit.OnConflict != "" {
 		c.resolve(txn, after, version)
 		return after
@@ -106,6 +109,30 @@ func (c *checker) land(txn *transaction, version uint64) tree {
 		}
 	}
 	return after
+}
+
+// checkArray requires that no chunk lands under other metadata than it was written for, whichever side was chosen.
+func (c *checker) checkArray(txn *transaction, written []string, version uint64) {
+	if !slices.ContainsFunc(written, isChunk) {
+		return
+	}
+	c.count("transactions in an array")
+	if c.model[txn.base][arrayMetadata] != c.model[version-1][arrayMetadata] {
+		c.breach(firstCommitter, fmt.Sprintf("a transaction from version %d made %d, in an array that had changed", txn.base, version), txn.commit, written)
+	}
+}
+
+func isChunk(path string) bool {
+	return strings.HasPrefix(path, arrayFolder) && path != arrayFolder && path != arrayMetadata
+}
+
+// restsOn adds to what a transaction has touched the metadata of the array that it wrote to.
+func (c *checker) restsOn(commit *Write) []string {
+	paths := c.touched(commit)
+	if overlap(paths, []string{arrayFolder}) {
+		paths = append(paths, arrayMetadata)
+	}
+	return paths
 }
 
 // resolve gives each contested path what the transaction saw there, or for theirs what the version before had.
@@ -271,9 +298,9 @@ func (c *checker) checkEnding(txn *transaction) {
 		case aborts && call.Code == client.Conflict && version == 0:
 			c.breach(trueErrors, "an abort was refused, but the transaction made no version", txn.begin, commits, txn.aborts)
 		case aborts:
-		case call.Code == client.Conflict && txn.commit.OnConflict != "" && !c.wouldLoseMoves(txn, call):
+		case call.Code == client.Conflict && txn.commit.OnConflict != "" && !c.outlastsASide(txn, call):
 			c.breach(firstCommitter, "a transaction with no condition chose a side, and still met a conflict", txn.begin, commits)
-		case call.Code == client.Conflict && !c.hasRival(txn.commit, c.touched(txn.commit), txn.base, call.End):
+		case call.Code == client.Conflict && !c.hasRival(txn.commit, c.restsOn(txn.commit), txn.base, call.End):
 			c.breach(firstCommitter, "a transaction lost although no one had touched its paths", txn.begin, c.touched(txn.commit), commits)
 		case call.Code == client.NotFound && !txn.mayHaveEnded(call.End):
 			c.breach(held, "a transaction expired before it had idled for its life", txn.begin, commits, txn.uses)
@@ -285,21 +312,24 @@ func (c *checker) checkEnding(txn *transaction) {
 	c.countEnding(txn, commits, version)
 }
 
-// wouldLoseMoves reports whether a conflict is the one that theirs may meet: it lists only contested paths that files were moved to.
-func (c *checker) wouldLoseMoves(txn *transaction, conflict *Call) bool {
+// outlastsASide reports whether a conflict is one that a commit may meet although it chose a side. It lists only contested paths:
+// the metadata of an array that was written to, or for theirs those that files were moved to.
+func (c *checker) outlastsASide(txn *transaction, conflict *Call) bool {
 	other := func(file File) bool {
 		movesThere := func(w *Write) bool {
 			return slices.ContainsFunc(w.Changes, func(change Change) bool { return change.Move && change.Path == file.Path })
 		}
-		return !slices.ContainsFunc(c.applied(txn, never), movesThere) || !c.hasRival(txn.commit, []string{file.Path}, txn.base, conflict.End)
+		moved := txn.commit.OnConflict == string(client.Theirs) && slices.ContainsFunc(c.applied(txn, never), movesThere)
+		array := file.Path == arrayMetadata && slices.Contains(c.restsOn(txn.commit), arrayMetadata)
+		return !moved && !array || !c.hasRival(txn.commit, []string{file.Path}, txn.base, conflict.End)
 	}
-	return txn.commit.OnConflict == string(client.Theirs) && len(conflict.Files) > 0 && !slices.ContainsFunc(conflict.Files, other)
+	return len(conflict.Files) > 0 && !slices.ContainsFunc(conflict.Files, other)
 }
 
 // checkLoss judges the conflict that a transaction went on to resolve: each path that it lists is contested, and at the version given.
 // The transaction's version, if it made one, came afterwards.
 func (c *checker) checkLoss(txn *transaction, version uint64) {
-	touched := c.touched(txn.lost)
+	touched := c.restsOn(txn.lost)
 	for _, call := range c.attempts[txn.lost.ID] {
 		if version != 0 && (call.Code == client.NotFound || call.Code == client.Conflict && version <= call.Version) {
 			c.breach(endedIsFinal, fmt.Sprintf("a commit was said to have failed, although its transaction made version %d", version), txn.begin, call)

@@ -18,6 +18,9 @@ const (
 	shortTTL     = time.Second
 	// endless stands for the life of a branch.
 	endless = 1_000_000 * time.Hour
+	// Transactions write the chunks of a Zarr array, and plain commits its metadata.
+	arrayFolder   = "q/"
+	arrayMetadata = arrayFolder + ".zarray" // The library would give zarr.json a type, and the other doors none.
 )
 
 // open is a transaction as its jobs know it.
@@ -143,6 +146,8 @@ func (j *job) runTransactions(ctx context.Context, stop <-chan struct{}) {
 			member, folder := j.crew[i], fmt.Sprintf("t%d/", n)
 			if i == 0 && j.oneIn(4) {
 				folder = fmt.Sprintf("d%d/", n%folders)
+			} else if i == 0 && j.oneIn(6) {
+				folder = j.raceArray(ctx)
 			}
 			crew.Go(func() {
 				for steps := 1 + member.random.IntN(4); steps > 0 && member.rest(stop, pace); steps-- {
@@ -159,6 +164,14 @@ func (j *job) runTransactions(ctx context.Context, stop <-chan struct{}) {
 		}
 		j.finish(ctx, txn)
 	}
+}
+
+// raceArray returns the folder of an array, which half the time it has just replaced.
+func (j *job) raceArray(ctx context.Context) string {
+	if j.oneIn(2) {
+		j.submit(ctx, Write{Changes: []Change{{Path: arrayMetadata, Content: j.drawContent()}}})
+	}
+	return arrayFolder
 }
 
 // workIn makes a write within the folder, and reads there.

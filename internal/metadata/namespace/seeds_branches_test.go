@@ -38,6 +38,7 @@ func (m *model) overtaken(t *modelTxn) bool {
 
 func (m *model) resolve(t *modelTxn, how string) resolution {
 	r, changed := resolution{edits: maps.Clone(t.edits)}, m.lastChanges(t.base)
+	t, arrays := m.withArrays(t, how, changed)
 	for _, path := range keysOf(changed) {
 		if _, written := t.edits[path]; changed[path] <= t.since[path] || !written && !t.hasClaimed(path) {
 			continue
@@ -51,6 +52,7 @@ func (m *model) resolve(t *modelTxn, how string) resolution {
 			r.lost = append(r.lost, path)
 		}
 	}
+	r.lost = slices.Compact(slices.Sorted(slices.Values(append(r.lost, arrays...))))
 	return r
 }
 
@@ -66,7 +68,8 @@ func (s *sim) judgeConflict(t *modelTxn, want resolution, got *errs.Error) {
 	t.told = got
 	for _, path := range want.lost {
 		_, written := t.edits[path]
-		s.reachIf(!written, "conflict by claim")
+		s.reachIf(!written && !describesArray(path), "conflict by claim")
+		s.reachIf(!written && !t.hasClaimed(path) && describesArray(path), "conflict by an array")
 		s.reachIf(written && changed[path] <= s.oldest && base[path] == nil && head[path] == nil, "conflict by expired deletion")
 		s.reachIf(len(want.lost) < len(want.contested) && t.conditional[path], "condition outlasts ours")
 	}

@@ -344,7 +344,7 @@ func (s *sim) wouldPutBack(t *modelTxn, onConflict string) files {
 
 // mayAwaitStores reports whether a small transaction may wait for the stores: for their word on itself, or a spill for that on another which holds it up.
 func (s *sim) mayAwaitStores(t *modelTxn, commit *pb.CommitTransaction) bool {
-	return commit.Unread || commit.AskAgain && commit.OnConflict == ours && slices.ContainsFunc(t.changes, restores) ||
+	return commit.Unread || commit.AskAgain && commit.OnConflict == ours && (slices.ContainsFunc(t.changes, restores) || t.wroteMetadata()) ||
 		s.newer != nil && t.isSpill() && s.machine.header.StagedCommit.GetHoldingIndex() != 0 && s.mayHoldUp(t.edits)
 }
 
@@ -409,6 +409,9 @@ func (s *sim) observeNewer(t *modelTxn) {
 	}
 	if t.isSpill() && s.newer.short && inside.GetFailure().GetCode() == errs.Full {
 		t.faults.add(errs.Full)
+	}
+	if t.waiting != nil && l.GetLease() == t.lease && l.Version == 0 && l.AskedIndex == 0 {
+		s.wordOn(t.waiting).askedIndex = 0 // Its check has begun again, so an answer to the last question counts for nothing.
 	}
 	if t.waiting != nil && l.GetLease() == t.lease && l.Version == 0 && l.AskedIndex == s.index() {
 		w := s.wordOn(t.waiting)

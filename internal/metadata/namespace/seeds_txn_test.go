@@ -153,6 +153,7 @@ func mayBeJob(changes []*pb.Change) bool {
 
 func (s *sim) noteWrite(t *modelTxn, commit *pb.Commit, p planner) {
 	s.noteRewrites(t, commit.Changes, p.edits)
+	s.noteRemovedArrays(t, p.edits)
 	maps.Copy(t.edits, p.edits)
 	maps.Copy(t.faults, p.faults)
 	t.changes = append(t.changes, commit.Changes...)
@@ -294,6 +295,7 @@ func (s *sim) uploadsAreWhole(t *modelTxn) bool {
 // observe judges what the last entry did to a transaction without being asked: its jobs, and its staged commit.
 func (s *sim) observe(t *modelTxn) {
 	inside := s.machine.leases.open[t.lease].GetTransaction()
+	s.observeArrays(t)
 	if t.writing != nil && len(inside.GetJobs()) == 0 {
 		wantEnding(s.outcomeOf(t.writing.Request), ending{})
 		t.writing, s.reached["write answered by its job"] = nil, true

@@ -63,10 +63,8 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	if commit.Unconfirmed != nil {
 		return s.refuseUnconfirmed(lease, options, commit.Unconfirmed)
 	}
-	// Only its check finds the files that "ours" puts back, so the stores are asked after that.
-	putsBack := commit.AskAgain && t.Restores && t.OnConflict == ours && t.Base != s.header.Head
 	unread := commit.Unread || t.Kind == pb.Transaction_KIND_LONG && commit.AskedWritten != nil && LastWritten(lease) > *commit.AskedWritten
-	if result := s.commitAtOnce(lease, options, unread || putsBack); result != nil {
+	if result := s.commitAtOnce(lease, options, unread, commit.AskAgain); result != nil {
 		return result
 	}
 	if len(s.header.Committing) >= maxCommitting {
@@ -104,7 +102,7 @@ func (s step) dropUnusedSpill(commit *pb.CommitTransaction) {
 }
 
 // commitAtOnce is nil if the transaction needs more than this entry.
-func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unread bool) *pb.Result {
+func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unread, asksAgain bool) *pb.Result {
 	t, l, b := lease.Transaction, &pb.StagedCommit{Lease: lease.Id}, s.budget()
 	if t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 {
 		return nil // Its fingerprint is not complete.
@@ -117,9 +115,13 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 	if behind > 0 || len(t.Jobs) > 0 || t.Intents*workPerIntent > uint64(piecesPerEntry*s.pieceWork) {
 		return nil
 	}
-	if done := s.check(l, lease, b); hasLost(l, t) {
+	done := s.check(l, lease, b)
+	if s.hasLost(l, t) {
 		return s.lose(lease, l)
-	} else if !done || unread || s.meetsTooMuch(s.intendedPaths(lease.Id)) {
+	}
+	// Only its check finds the files that "ours" puts back, so the stores are asked after that.
+	putsBack := asksAgain && t.Restores && t.OnConflict == ours && t.Base != s.header.Head
+	if !done || unread || putsBack || s.meetsTooMuch(s.intendedPaths(lease.Id)) {
 		return nil
 	}
 	if s.holdsUp(s.intendedPaths(lease.Id)) || s.frozen(0, s.intendedPaths(lease.Id)) {
@@ -241,7 +243,7 @@ func (s step) advanceStagedCommit() {
 		return
 	}
 	switch done := s.check(l, lease, s.budget()); {
-	case hasLost(l, t):
+	case s.hasLost(l, t):
 		s.lose(lease, l)
 	case done && s.refuseChecked(lease, l) == nil && s.vouchedFor(l, t):
 		s.publish(lease, l, t.Commit)

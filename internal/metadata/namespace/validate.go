@@ -60,6 +60,8 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 	if staged && start == "" {
 		s.owedBytes = 0 // The check may have begun again.
 	}
+	// A commit that is made in this entry, on the newest version, has met no other.
+	arrays, heedsArrays := s.arraysOf(lease), s.heedsArrays(t) && (staged || t.Base != s.header.Head)
 	for n := 0; intents.Valid() && (n == 0 || !b.spent()) && len(l.Mend) < maxPacksToMend; n++ {
 		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
 		intents.Read(intent)
@@ -67,6 +69,9 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 		// Past a degraded pack it only gathers more to mend, and will come this way again.
 		if s.findDegraded(l, intent); len(l.Mend) > 0 {
 			continue
+		}
+		if heedsArrays && !intent.Implied {
+			arrays.check(l, path)
 		}
 		file, changed := head.lastChange(path)
 		if t.Kind == pb.Transaction_KIND_LONG && changed > max(t.Base, intent.Base) {
@@ -169,6 +174,10 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 	}
 	if l.Version != 0 || before == nil && after == nil {
 		return
+	}
+	if isMetadata(path) {
+		s.meetArray(l, path)
+		l = s.header.StagedCommit
 	}
 	lease, passed, read := s.leases.open[l.Lease], checked(l, path), s.claimed(l.Lease, path)
 	if passed {
