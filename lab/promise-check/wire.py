@@ -113,4 +113,4 @@ def fields(data):
 
 def is_pending(call):
     """Whether a removal has been applied, and only waits for a replica to hear of it."""
-    return call["code"] == "unknown" and " is removed, " in call.get("message", "")
+    return call["code"] == "unknown" and call.get("message", "").startswith("pending: ")
