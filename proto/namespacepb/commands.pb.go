@@ -152,24 +152,11 @@ type Entry struct {
 	Level uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
 	// The group's disks have only the room that is kept for deleting, so large work that adds files is not to go on.
 	ShortOfRoom bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
-	// Set until the header has `raises_rechecked`. Entries of format 2.10 lack this.
-	RecheckRaises bool `protobuf:"varint,342,opt,name=recheck_raises,json=recheckRaises,proto3" json:"recheck_raises,omitempty"`
 	// The leader has been slow to apply, so a piece of large work is to be halved this many times.
 	Halvings uint32 `protobuf:"varint,320,opt,name=halvings,proto3" json:"halvings,omitempty"`
-	// Its versions note whether their time went back. Entries from before format 3 lack this.
-	NotesSetbacks bool `protobuf:"varint,335,opt,name=notes_setbacks,json=notesSetbacks,proto3" json:"notes_setbacks,omitempty"`
-	// Staging room is shared out among keys, and the spare of gateways gives way to an upload that needs it. Entries of format 3.10 and before lack this.
-	SharesStaging bool `protobuf:"varint,390,opt,name=shares_staging,json=sharesStaging,proto3" json:"shares_staging,omitempty"`
-	// A search for a change's source takes one piece, and the change is not planned again until it ends. Entries of format 3.10 and before lack this.
-	ShortSearches bool `protobuf:"varint,436,opt,name=short_searches,json=shortSearches,proto3" json:"short_searches,omitempty"`
-	// The files that it writes and ends count in the header's `deletion_bytes`. Entries of format 3.10 and before lack this.
-	CountsDeletion bool `protobuf:"varint,450,opt,name=counts_deletion,json=countsDeletion,proto3" json:"counts_deletion,omitempty"`
-	// A file that a fallback may have is refused as `unavailable`, not as `damaged`. Entries of format 3.10 and before lack this.
-	HeedsFallbacks bool `protobuf:"varint,485,opt,name=heeds_fallbacks,json=heedsFallbacks,proto3" json:"heeds_fallbacks,omitempty"`
-	// Branches of one name are told apart, by their IDs and by the keys of their merges. Entries of format 3.10 and before lack this.
-	TellsBranchesApart bool `protobuf:"varint,585,opt,name=tells_branches_apart,json=tellsBranchesApart,proto3" json:"tells_branches_apart,omitempty"`
-	// To raise the copies or the stripe is a raise, also where only a commit's own protection chooses them. Entries of format 3.10 and before lack this.
-	RaisesChosen  bool `protobuf:"varint,586,opt,name=raises_chosen,json=raisesChosen,proto3" json:"raises_chosen,omitempty"`
+	// At level 0 these tell which format logged it (internal/metadata/namespace/migration.go).
+	SinceFormat3  bool `protobuf:"varint,335,opt,name=since_format3,json=sinceFormat3,proto3" json:"since_format3,omitempty"`
+	SinceFormat4  bool `protobuf:"varint,586,opt,name=since_format4,json=sinceFormat4,proto3" json:"since_format4,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,13 +247,6 @@ func (x *Entry) GetShortOfRoom() bool {
 	return false
 }
 
-func (x *Entry) GetRecheckRaises() bool {
-	if x != nil {
-		return x.RecheckRaises
-	}
-	return false
-}
-
 func (x *Entry) GetHalvings() uint32 {
 	if x != nil {
 		return x.Halvings
@@ -274,51 +254,16 @@ func (x *Entry) GetHalvings() uint32 {
 	return 0
 }
 
-func (x *Entry) GetNotesSetbacks() bool {
+func (x *Entry) GetSinceFormat3() bool {
 	if x != nil {
-		return x.NotesSetbacks
+		return x.SinceFormat3
 	}
 	return false
 }
 
-func (x *Entry) GetSharesStaging() bool {
+func (x *Entry) GetSinceFormat4() bool {
 	if x != nil {
-		return x.SharesStaging
-	}
-	return false
-}
-
-func (x *Entry) GetShortSearches() bool {
-	if x != nil {
-		return x.ShortSearches
-	}
-	return false
-}
-
-func (x *Entry) GetCountsDeletion() bool {
-	if x != nil {
-		return x.CountsDeletion
-	}
-	return false
-}
-
-func (x *Entry) GetHeedsFallbacks() bool {
-	if x != nil {
-		return x.HeedsFallbacks
-	}
-	return false
-}
-
-func (x *Entry) GetTellsBranchesApart() bool {
-	if x != nil {
-		return x.TellsBranchesApart
-	}
-	return false
-}
-
-func (x *Entry) GetRaisesChosen() bool {
-	if x != nil {
-		return x.RaisesChosen
+		return x.SinceFormat4
 	}
 	return false
 }
@@ -5804,7 +5749,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xc9\x04\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xf8\x02\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -5814,16 +5759,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12#\n" +
-	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12&\n" +
-	"\x0erecheck_raises\x18\xd6\x02 \x01(\bR\rrecheckRaises\x12\x1b\n" +
-	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12&\n" +
-	"\x0enotes_setbacks\x18\xcf\x02 \x01(\bR\rnotesSetbacks\x12&\n" +
-	"\x0eshares_staging\x18\x86\x03 \x01(\bR\rsharesStaging\x12&\n" +
-	"\x0eshort_searches\x18\xb4\x03 \x01(\bR\rshortSearches\x12(\n" +
-	"\x0fcounts_deletion\x18\xc2\x03 \x01(\bR\x0ecountsDeletion\x12(\n" +
-	"\x0fheeds_fallbacks\x18\xe5\x03 \x01(\bR\x0eheedsFallbacks\x121\n" +
-	"\x14tells_branches_apart\x18\xc9\x04 \x01(\bR\x12tellsBranchesApart\x12$\n" +
-	"\rraises_chosen\x18\xca\x04 \x01(\bR\fraisesChosen\"\x8a\f\n" +
+	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12\x1b\n" +
+	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12$\n" +
+	"\rsince_format3\x18\xcf\x02 \x01(\bR\fsinceFormat3\x12$\n" +
+	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\x8a\f\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +

@@ -34,15 +34,9 @@ func (m *Entry) CloneVT() *Entry {
 	r.SeenIndex = m.SeenIndex
 	r.Level = m.Level
 	r.ShortOfRoom = m.ShortOfRoom
-	r.RecheckRaises = m.RecheckRaises
 	r.Halvings = m.Halvings
-	r.NotesSetbacks = m.NotesSetbacks
-	r.SharesStaging = m.SharesStaging
-	r.ShortSearches = m.ShortSearches
-	r.CountsDeletion = m.CountsDeletion
-	r.HeedsFallbacks = m.HeedsFallbacks
-	r.TellsBranchesApart = m.TellsBranchesApart
-	r.RaisesChosen = m.RaisesChosen
+	r.SinceFormat3 = m.SinceFormat3
+	r.SinceFormat4 = m.SinceFormat4
 	if rhs := m.Command; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2429,9 +2423,9 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RaisesChosen {
+	if m.SinceFormat4 {
 		i--
-		if m.RaisesChosen {
+		if m.SinceFormat4 {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2441,81 +2435,9 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.TellsBranchesApart {
+	if m.SinceFormat3 {
 		i--
-		if m.TellsBranchesApart {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x24
-		i--
-		dAtA[i] = 0xc8
-	}
-	if m.HeedsFallbacks {
-		i--
-		if m.HeedsFallbacks {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1e
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.CountsDeletion {
-		i--
-		if m.CountsDeletion {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1c
-		i--
-		dAtA[i] = 0x90
-	}
-	if m.ShortSearches {
-		i--
-		if m.ShortSearches {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1b
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.SharesStaging {
-		i--
-		if m.SharesStaging {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.RecheckRaises {
-		i--
-		if m.RecheckRaises {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x15
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.NotesSetbacks {
-		i--
-		if m.NotesSetbacks {
+		if m.SinceFormat3 {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -8842,28 +8764,10 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Halvings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Halvings))
 	}
-	if m.NotesSetbacks {
+	if m.SinceFormat3 {
 		n += 3
 	}
-	if m.RecheckRaises {
-		n += 3
-	}
-	if m.SharesStaging {
-		n += 3
-	}
-	if m.ShortSearches {
-		n += 3
-	}
-	if m.CountsDeletion {
-		n += 3
-	}
-	if m.HeedsFallbacks {
-		n += 3
-	}
-	if m.TellsBranchesApart {
-		n += 3
-	}
-	if m.RaisesChosen {
+	if m.SinceFormat4 {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -11708,7 +11612,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 		case 335:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NotesSetbacks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceFormat3", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11725,130 +11629,10 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.NotesSetbacks = bool(v != 0)
-		case 342:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecheckRaises", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RecheckRaises = bool(v != 0)
-		case 390:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SharesStaging", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SharesStaging = bool(v != 0)
-		case 436:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShortSearches", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ShortSearches = bool(v != 0)
-		case 450:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CountsDeletion", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.CountsDeletion = bool(v != 0)
-		case 485:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeedsFallbacks", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HeedsFallbacks = bool(v != 0)
-		case 585:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TellsBranchesApart", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TellsBranchesApart = bool(v != 0)
+			m.SinceFormat3 = bool(v != 0)
 		case 586:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RaisesChosen", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceFormat4", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11865,7 +11649,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RaisesChosen = bool(v != 0)
+			m.SinceFormat4 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

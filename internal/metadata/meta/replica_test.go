@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -110,10 +111,9 @@ func TestLoggedTimeDoesNotLeapAfterALeaderThatHadRestarted(t *testing.T) {
 	}
 }
 
-// Else dates would go wrong after a clock has gone back.
-func TestALeadersEntriesNoteSetbacks(t *testing.T) {
+func TestALeadersEntriesAskForTheNewestLevel(t *testing.T) {
 	withClocks(t, func(_ clocks, a, _ *replica) {
-		if entry := new(pb.Entry); entry.UnmarshalVT(a.stamp(nil)) != nil || !entry.NotesSetbacks {
+		if entry := new(pb.Entry); entry.UnmarshalVT(a.stamp(nil)) != nil || entry.Level != level.Newest {
 			t.Fatalf("the entry is %v", entry)
 		}
 	})

@@ -39,7 +39,7 @@ func (s step) noteEnd(fate *pb.Fate, id uint64) {
 // keepFormerFate comes before a name is given again.
 func (s step) keepFormerFate(name string) {
 	fate := &pb.Fate{}
-	if !s.tellsBranchesApart || !s.rows.Get(textKey(tableFates, name), fate) {
+	if s.loggedBefore(format4) || !s.rows.Get(textKey(tableFates, name), fate) {
 		return
 	}
 	if fate.BranchId != 0 {
@@ -98,7 +98,7 @@ func (s step) fateMeant(ref string, id uint64) (*pb.Fate, error) {
 func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Result {
 	name, options, used := commit.GetTransaction(), commit.GetOptions(), &pb.Key{}
 	key := options.GetIdempotencyKey()
-	if !s.tellsBranchesApart || !names.IsName(name) || key == "" {
+	if s.loggedBefore(format4) || !names.IsName(name) || key == "" {
 		return nil
 	}
 	found := s.rows.Get(textKey(tableKeys, key), used)
@@ -143,7 +143,7 @@ func (s step) isRerun(fate *pb.Fate, used *pb.Key) bool {
 
 // noteMerge follows a transaction's commit that was answered with a version.
 func (s step) noteMerge(ref string, options *varvepb.CommitOptions) {
-	if !s.tellsBranchesApart || !names.IsName(ref) || options.GetIdempotencyKey() == "" {
+	if s.loggedBefore(format4) || !names.IsName(ref) || options.GetIdempotencyKey() == "" {
 		return
 	}
 	key, used := textKey(tableKeys, options.IdempotencyKey), &pb.Key{}

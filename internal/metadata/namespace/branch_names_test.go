@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -154,9 +153,7 @@ func TestAJobThatRunsAgainEndsItsBranchOnlyIfThatHoldsTheSame(t *testing.T) {
 // A key that was used under format 3.10 knows no branch's name.
 func TestAKeyThatKnowsNoBranchGivesNoOtherBranchItsVersion(t *testing.T) {
 	b, _ := branched(t, 1)
-	old := b.entry(b.merging("job", 0))
-	old.TellsBranchesApart = false
-	b.wantVersion(b.applyEntry(fuzztest.Encode(old)), 1)
+	b.wantVersion(b.applyBy(format3, b.merging("job", 0)), 1)
 	b.wantVersion(b.mergeAs("", b.branchWith("theirs")), 2)
 	b.nowMs += branchRestMs
 	b.wantCode(b.mergeAs("job", 0).Error, errs.Invalid)

@@ -15,9 +15,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := cmp.Or(checkCommit(commit), s.checkPacks(commit.GetPacks())); err != nil {
 		return failed(err)
 	}
-	if commit.Unconfirmed.GetCode() == errs.Damaged {
-		s.heedsFallbacks = false // Their stores have been asked, and the rows never hear what a fallback loses.
-	}
+	s.fallbacksAsked = commit.Unconfirmed.GetCode() == errs.Damaged
 	froze := s.thaw(id)
 	if commit.Transaction != "" {
 		return s.stage(commit, id, froze)

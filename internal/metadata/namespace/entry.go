@@ -13,11 +13,7 @@ const EntryFormat = 10
 // NewEntry makes an entry of an encoded command, with all that chooses the rules by which it applies.
 // A leader adds its clock, and what it knows of its disks and its pace.
 func NewEntry(atLevel uint32, loggedMs uint64, command []byte) *pb.Entry {
-	return &pb.Entry{
-		Format: EntryFormat, Level: atLevel, LoggedMs: loggedMs, Command: command, RecheckRaises: true,
-		NotesSetbacks: true, SharesStaging: true, CountsDeletion: true, ShortSearches: true, HeedsFallbacks: true,
-		TellsBranchesApart: true, RaisesChosen: true,
-	}
+	return &pb.Entry{Format: EntryFormat, Level: atLevel, LoggedMs: loggedMs, Command: command, SinceFormat4: atLevel == level.Zero}
 }
 
 // Decoded is an Entry that is ready to be applied, once.

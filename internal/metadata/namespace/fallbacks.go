@@ -138,7 +138,7 @@ func fallbacksOf(rows *tables.Reader, id *blockpb.PackId) (packs []*blockpb.Pack
 // errLost refuses a file that is knownLost. It is not damaged if fallbacks have all that it has lost, since the leader moves that again.
 func (s step) errLost(file *pb.File, subject, path string) *errs.Error {
 	damaged := errs.New(errs.Damaged, subject+" has lost more than its protection covers; nothing was applied", path)
-	if !s.heedsFallbacks || s.header.Fallbacks == 0 {
+	if s.fallbacksAsked || s.loggedBefore(format4) || s.header.Fallbacks == 0 {
 		return damaged
 	}
 	lost := map[string]bool{}

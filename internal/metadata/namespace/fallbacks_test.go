@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 func (b *rig) swapTo(nodes []uint32, old *blockpb.Pack, change *pb.Change) *pb.Result {
@@ -74,18 +73,14 @@ func TestACopyIsDamagedOnlyIfItsFallbackIsLostTooOrItsEntryIsOld(t *testing.T) {
 	for node := uint32(1); node <= 4; node++ {
 		b.tell(node, 2, false)
 	}
-	wantCopy := func(heeds bool, code string) {
+	wantCopy := func(format dataFormat, code string) {
 		t.Helper()
-		entry, copied := &pb.Entry{}, &varvepb.Change{Path: "b", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "a"}}}
-		b.must(entry.UnmarshalVT(b.stamp(b.request(nil, &pb.Change{Change: copied}))))
-		entry.HeedsFallbacks = heeds
-		data, _ := entry.MarshalVT()
-		b.wantCode(b.applyEntry(data).Error, code)
+		b.wantCode(b.applyBy(format, b.request(nil, cp("a", "b", false))).Error, code)
 	}
-	wantCopy(true, errs.Unavailable)
-	wantCopy(false, errs.Damaged)
+	wantCopy(format4, errs.Unavailable)
+	wantCopy(format3, errs.Damaged)
 	for node := uint32(10); node <= 12; node++ {
 		b.tell(node, 2, false)
 	}
-	wantCopy(true, errs.Damaged)
+	wantCopy(format4, errs.Damaged)
 }

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -58,5 +60,43 @@ func TestALevelThatThisBuildLacksStopsTheReplica(t *testing.T) {
 	later.Put(tableKey(tableHeader), &pb.Header{Level: level.Newest + 1})
 	if _, err := Open(&later.Reader); err == nil {
 		t.Error("the rows were opened")
+	}
+}
+
+// One replica lives through the raise, and the other knows only what its rows say. Both have work open from before.
+func TestReplicasAgreeWhereverTheLevelRises(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		s := newSim(openTables(t), seed)
+		s.newer = drawNewer(s)
+		s.newer.watches = true
+		if err := s.run(); err != nil {
+			t.Fatal(err)
+		}
+		steady := replica{db: s.db, group: s.group + 2, pieceWork: s.pieceWork}
+		restless := replica{db: s.db, group: s.group + 3, pieceWork: s.pieceWork}
+		steady.found(s.origin)
+		restless.found(s.origin)
+		raisedAt := s.IntN(len(s.log))
+		for i, l := range s.log {
+			data := l.entry
+			if i < raisedAt {
+				entry := &pb.Entry{}
+				mustHold(entry.UnmarshalVT(data))
+				entry.Level, entry.SinceFormat4 = level.Zero, true
+				data = fuzztest.Encode(entry)
+			}
+			first, second := steady.machine.Apply(steady.batch, uint64(i+1), data), restless.machine.Apply(restless.batch, uint64(i+1), data)
+			if err := errors.Join(steady.batch.Err(), steady.machine.leases.checkTotals()); err != nil || !alike(first, second) {
+				t.Fatalf("seed %d, entry %d, raised at %d: one replica says %v, and the other %v: %v", seed, i+1, raisedAt+1, first, second, err)
+			}
+			restless.flush()
+			restless.restart()
+		}
+		if steady.flush(); !bytes.Equal(steady.dump(), restless.dump()) {
+			t.Errorf("seed %d: the replicas have other rows", seed)
+		}
+		steady.batch.Close()
+		restless.batch.Close()
 	}
 }

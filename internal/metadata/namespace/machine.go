@@ -155,18 +155,14 @@ func (m *Machine) Trouble() *pb.Header {
 // step is the application of one entry.
 type step struct {
 	*Machine
-	batch  *tables.Batch
-	rows   *tables.Reader
-	blocks *blockRows
-	index  uint64
-	unixMs int64
-	// notesSetbacks is false for old entries, which must leave the rows that they always have.
-	notesSetbacks bool
-	// sharesStaging is false for old entries too.
-	sharesStaging bool
-	// So are these.
-	countsDeletion, shortSearches, heedsFallbacks bool
-	tellsBranchesApart, raisesChosen              bool
+	batch    *tables.Batch
+	rows     *tables.Reader
+	blocks   *blockRows
+	index    uint64
+	unixMs   int64
+	loggedBy dataFormat
+	// fallbacksAsked says that their stores have been asked about the commit, and so know more than the rows.
+	fallbacksAsked bool
 	// halvings makes this step's pieces smaller.
 	halvings int
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
@@ -189,7 +185,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	if d.commandErr != nil {
 		return failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
 	}
-	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs, notesSetbacks: entry.NotesSetbacks}
+	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs, loggedBy: formatOf(entry)}
 	defer m.touched.Put(s.blocks)
 	defer s.blocks.reset()
 	if s.header.Level < entry.Level {
@@ -198,12 +194,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	}
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
-	s.sharesStaging, s.countsDeletion, s.shortSearches = entry.SharesStaging, entry.CountsDeletion, entry.ShortSearches
-	s.heedsFallbacks = entry.HeedsFallbacks
-	s.tellsBranchesApart, s.raisesChosen = entry.TellsBranchesApart, entry.RaisesChosen
-	if entry.RecheckRaises {
-		s.recheckRaises()
-	}
+	s.recheckRaises()
 	if d.IsPiece() {
 		s.halvings = int(min(entry.Halvings, MaxHalvings))
 	}

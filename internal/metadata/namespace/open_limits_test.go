@@ -30,9 +30,7 @@ func TestARaiseThatAnOlderBuildEndedEarlyIsTakenUpOnce(t *testing.T) {
 	configure(block.Erasure)
 
 	b.machine.header.RaisesRechecked = false
-	early, _ := raised(b.machine.header.RaisedIndex).MarshalVT()
-	old, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Command: early}).MarshalVT()
-	if b.applyEntry(old); b.machine.header.RaisedIndex != 0 || b.machine.header.RaisesRechecked {
+	if b.applyBy(format2, raised(b.machine.header.RaisedIndex)); b.machine.header.RaisedIndex != 0 || b.machine.header.RaisesRechecked {
 		t.Fatal("an older build's entry does not apply as it did")
 	}
 	b.restart()

@@ -42,19 +42,6 @@ func (s step) noteRaise(after *varvepb.Settings) {
 // mayBeWeak reports whether a pass is called for.
 func mayBeWeak(h *pb.Header) bool { return h.RaisedIndex != 0 || doubtsOldRaise(h) }
 
-// doubtsOldRaise holds if a build of format 2.10 may have ended a raise early. It left no trace but that the settings have changed.
-func doubtsOldRaise(h *pb.Header) bool {
-	return !h.RaisesRechecked && h.SettingsIndex != 0 && h.PackBytes > 0
-}
-
-// recheckRaises makes one more raise of that doubt. In a new namespace it comes with the first entry, and finds none.
-func (s step) recheckRaises() {
-	if doubtsOldRaise(s.header) {
-		s.header.RaisedIndex = s.index
-	}
-	s.header.RaisesRechecked = true
-}
-
 // ofItsKind returns the namespace's stripe for a stripe, and its copies for copies.
 func ofItsKind(settings *varvepb.Settings, had *block.Scheme) *block.Scheme {
 	if had.GetData() > 1 {

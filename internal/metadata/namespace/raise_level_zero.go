@@ -19,7 +19,7 @@ func (s step) raiseChosen(before, after *varvepb.Settings) {
 	h := s.header
 	copies := after.Copies.GetParity() > before.Copies.GetParity()
 	stripes := after.Stripe.GetParity() > before.Stripe.GetParity()
-	if !s.raisesChosen || h.PackBytes == 0 || !copies && !stripes {
+	if s.loggedBefore(format4) || h.PackBytes == 0 || !copies && !stripes {
 		return
 	}
 	if h.RaisedIndex = s.index; before.GetProtection() == after.GetProtection() {

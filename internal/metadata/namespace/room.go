@@ -84,7 +84,7 @@ func guessOwed(rows *tables.Reader, l *pb.StagedCommit) uint64 {
 // deletionBytes is what it writes to delete a file: an intent, its fold, and the change and the dead file once more as a compaction
 // merges them all.
 func (s step) deletionBytes(path string, file *pb.File) uint64 {
-	if !s.countsDeletion {
+	if s.loggedBefore(format4) {
 		return 0
 	}
 	return uint64(7*(len(path)+rowOverheadBytes) + 3*file.SizeVT())

@@ -63,7 +63,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 	s.nameChanges(t, commit.Changes)
 	// While a search goes on, the plan would cost four times as much, and only show again that the change is a job.
 	var refusedSource *pb.Result
-	sought := s.shortSearches && t.Kind == pb.Transaction_KIND_LONG && commit.SeekFrom != "" && len(commit.Changes) == 1 && recursive(commit.Changes[0])
+	sought := !s.loggedBefore(format4) && t.Kind == pb.Transaction_KIND_LONG && commit.SeekFrom != "" && len(commit.Changes) == 1 && recursive(commit.Changes[0])
 	if sought {
 		if refusedSource = s.seekSource(lease, commit); refusedSource.GetSeekFrom() != "" {
 			return refusedSource
@@ -177,7 +177,7 @@ func (p *plan) addSome(changes []*pb.Change) (left []*pb.Change, err error) {
 // looks at a piece of it, and says where the next goes on.
 func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	pieces := piecesPerEntry
-	if s.shortSearches {
+	if !s.loggedBefore(format4) {
 		pieces = 1
 	}
 	change, p := commit.Changes[0].Change, s.planFor(lease, pieces)

@@ -50,13 +50,13 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 		limit = max(limit, leastUpkeepBytes)
 	case r.GetSmall():
 		limit -= halfKept(whole)
-	case lease.Own || extra > limit/SmallShare && (extra > smallPublishBytes || !s.sharesStaging):
+	case lease.Own || extra > limit/SmallShare && (extra > smallPublishBytes || s.loggedBefore(format4)):
 		limit -= limit / KeptShare
 	}
 	room := less(limit, now.bytes)
 	// To wait would not help an upload that does not fit beside the shared leases, since its own tries keep one open. So those count as
 	// lying in the room that is kept for small publishes, which is what they are for, as far as that leaves half of it to other gateways.
-	crowded := s.sharesStaging && lease.Own && !lease.Upkeep && !r.GetSmall() && r.GetNeedBytes() > less(limit, now.sharedBytes)
+	crowded := !s.loggedBefore(format4) && lease.Own && !lease.Upkeep && !r.GetSmall() && r.GetNeedBytes() > less(limit, now.sharedBytes)
 	if crowded {
 		room = less(limit, now.bytes-min(now.sharedBytes, halfKept(whole)))
 	}
@@ -108,7 +108,7 @@ func halfKept(whole uint64) uint64 { return whole / KeptShare / 2 }
 
 // getsLittleSpare reports whether a lease is a shared one, and those have lately kept an upload out.
 func (s step) getsLittleSpare(lease *pb.Lease) bool {
-	return s.sharesStaging && !lease.Own && !lease.Upkeep && s.header.LoggedMs < s.header.LittleSpareUntilMs
+	return !s.loggedBefore(format4) && !lease.Own && !lease.Upkeep && s.header.LoggedMs < s.header.LittleSpareUntilMs
 }
 
 // spareIsWanted reports whether they still would.

@@ -21,7 +21,7 @@ func (h holding) outgrows(bytes, room, whole uint64) bool {
 
 // checkShare is for an upload's own lease that has room for `extra` more bytes. Were it refused, its next try would need `again`.
 func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) error {
-	if !s.sharesStaging || lease.Holder == "" || extra == 0 {
+	if s.loggedBefore(format4) || lease.Holder == "" || extra == 0 {
 		return nil
 	}
 	whole := s.header.Settings.GetMaxStagedBytes()

@@ -61,11 +61,7 @@ func TestSpareIsGivenBackForALargeUploadAndReturnsLater(t *testing.T) {
 
 func TestOlderEntriesGetTheStagingRoomThatTheyDid(t *testing.T) {
 	b := newRig(t)
-	old := func(command *pb.Command) *pb.Result {
-		data, _ := command.MarshalVT()
-		entry, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, Command: data}).MarshalVT()
-		return b.applyEntry(entry)
-	}
+	old := func(command *pb.Command) *pb.Result { return b.applyBy(format3, command) }
 	b.wantCode(old(sharedReserve(0, 1<<20)).Error, "")
 	b.wantCode(old(b.sizedBegin("greedy", largeRoom)).Error, errs.Overloaded)
 	b.wantCode(old(b.sizedBegin("greedy", largeRoom/2)).Error, "")

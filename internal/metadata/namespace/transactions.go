@@ -213,7 +213,7 @@ func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 	t := lease.Transaction
 	s.dismissWaiter(t)
 	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
-		if t.Branch && s.tellsBranchesApart {
+		if t.Branch && !s.loggedBefore(format4) {
 			s.noteEnd(fate, lease.Id)
 		}
 		s.batch.Put(textKey(tableFates, t.Ref), fate)

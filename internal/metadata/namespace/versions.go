@@ -45,7 +45,7 @@ func (s step) addVersion(version *pb.Version, listed bool) {
 
 // noteSetback chains the new head to the other versions at which the wall clock went back, so that dates can be looked up.
 func (s step) noteSetback(head *pb.Version) {
-	if !s.notesSetbacks {
+	if s.loggedBefore(format3) {
 		return
 	}
 	if s.header.Head > s.header.Origin+1 && (s.header.HeadUnixMs == 0 || head.UnixMs < s.header.HeadUnixMs) {

@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // commitAtTimes makes a version at each of these times of the wall clock.
-func (b *rig) commitAtTimes(notesSetbacks bool, times ...int64) {
+func (b *rig) commitAtTimes(format dataFormat, times ...int64) {
 	for _, unixMs := range times {
 		put := &pb.Change{Change: &varvepb.Change{Path: "a", Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}}
-		command, _ := (&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{put}}}}).MarshalVT()
-		entry, _ := (&pb.Entry{Format: EntryFormat, LoggedMs: b.nowMs, UnixMs: unixMs, Command: command, NotesSetbacks: notesSetbacks}).MarshalVT()
+		entry := b.entryBy(format, &pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{put}}}})
+		entry.UnixMs = unixMs
 		next := b.machine.header.Head + 1
-		b.wantVersion(b.applyEntry(entry), next)
+		b.wantVersion(b.applyEntry(fuzztest.Encode(entry)), next)
 	}
 }
 
@@ -33,7 +34,7 @@ func (b *rig) wantDated(unixMs int64, want uint64) {
 
 func TestADateNamesTheLastVersionByThenThoughAClockWasAheadBefore(t *testing.T) {
 	b := newRig(t)
-	b.commitAtTimes(true, 1000, 2000, 7_203_000, 4000, 5000)
+	b.commitAtTimes(format4, 1000, 2000, 7_203_000, 4000, 5000)
 	b.wantDated(4500, 4)
 }
 
@@ -51,7 +52,7 @@ func TestADateNamesTheNewestKeptVersionByThenHoweverClocksJump(t *testing.T) {
 			}
 			times = append(times, next)
 		}
-		b.commitAtTimes(true, times...)
+		b.commitAtTimes(format4, times...)
 		if b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}); seed%2 == 1 && b.machine.header.Oldest <= 1 {
 			t.Fatal("no version has expired")
 		}
@@ -70,12 +71,12 @@ func TestADateNamesTheNewestKeptVersionByThenHoweverClocksJump(t *testing.T) {
 // A snapshot or a copy in an old log must get the version that it got then.
 func TestOldEntriesNoteNoSetbacksAndMisleadNoDateOfLaterOnes(t *testing.T) {
 	b := newRig(t)
-	b.commitAtTimes(false, 1000, 2000, 7_203_000, 4000, 7_205_000)
+	b.commitAtTimes(format2, 1000, 2000, 7_203_000, 4000, 7_205_000)
 	if h := b.machine.header; h.HeadUnixMs != 0 || h.LastSetback != 0 {
 		t.Fatalf("old entries left the header %v", h)
 	}
 	b.wantDated(4500, 2)
-	b.commitAtTimes(true, 6000, 7000)
+	b.commitAtTimes(format4, 6000, 7000)
 	b.wantDated(6500, 6)
 }
 
@@ -99,7 +100,7 @@ func (b *rig) wantChecked(kept *OldTimes, unixMs int64, want uint64) (queries in
 
 func TestADateNamesTheLastOldVersionByThenThoughAClockWasAheadBefore(t *testing.T) {
 	b := newRig(t)
-	b.commitAtTimes(false, 1000, 2000, 7_203_000, 4000, 5000)
+	b.commitAtTimes(format2, 1000, 2000, 7_203_000, 4000, 5000)
 	b.wantChecked(&OldTimes{}, 4500, 4)
 }
 
@@ -116,7 +117,7 @@ func TestADateNamesTheNewestKeptVersionByThenAmongOldAndNewOnes(t *testing.T) {
 					now = 1 + random.Int64N(200)
 				}
 				times = append(times, now)
-				b.commitAtTimes(round >= 4, now)
+				b.commitAtTimes(format2+dataFormat(round/4), now)
 			}
 			b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
 			for moment := range int64(300) {
@@ -139,8 +140,8 @@ func TestTheTimesOfOldVersionsAreReadInPiecesAndOnce(t *testing.T) {
 		times[i] = int64(1000 + i)
 	}
 	times[2*stretchVersions+5] = 1007
-	b.commitAtTimes(false, times...)
-	b.commitAtTimes(true, 1_000_000)
+	b.commitAtTimes(format2, times...)
+	b.commitAtTimes(format4, 1_000_000)
 	for _, c := range []struct {
 		unixMs  int64
 		want    uint64
