@@ -30,3 +30,5 @@ Found by: an independent tester of this fix.
 
 `key-and-s3-headers`, shown by `door`. A transaction's key still passes over the headers of what came through the S3 door, as it always has. To count them would refuse true repeats under the keys that users have.
 A transaction could keep both fingerprints, and compare the one that a key was made with. That was not tried.
+
+It has since been done: see [entry 101](101-an-idempotency-key-and-s3s-headers.md).

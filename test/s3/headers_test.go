@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -33,7 +32,7 @@ func TestACopyByTheCommandLineKeepsAnObjectsHeaders(t *testing.T) {
 func TestANativePutWithHeadersIsJudgedAsAnyOther(t *testing.T) {
 	t.Parallel()
 	inBuckets(t, map[string]func(user, *harness.Cluster){
-		"no-part": aNativePutIsNoPart, "keyed": aKeyComparesANativePutsHeaders, "door": aKeyPassesOverTheDoorsHeaders,
+		"no-part": aNativePutIsNoPart, "keyed": aKeyComparesANativePutsHeaders, "door": aKeyComparesTheDoorsHeaders,
 	})
 }
 
@@ -77,14 +76,23 @@ func aKeyComparesANativePutsHeaders(u user, c *harness.Cluster) {
 	}
 }
 
-func aKeyPassesOverTheDoorsHeaders(u user, c *harness.Cluster) {
-	var outcome client.Outcome
-	for _, encoding := range []string{"gzip", "br"} {
+func aKeyComparesTheDoorsHeaders(u user, c *harness.Cluster) {
+	commit := func(headers ...string) (client.Outcome, error) {
 		txn, bucket := begin(u, c, "door", 0)
-		u.ok("PUT "+bucket+"/a", []byte("1"), "Content-Encoding", encoding)
-		var err error
-		outcome, err = txn.Commit(u.t.Context(), client.PublishOptions{Key: "key"})
-		must(u.t, err)
+		u.ok("PUT "+bucket+"/a", []byte("1"), headers...)
+		upload := bucket + "/b?uploadId=" + u.ok("POST "+bucket+"/b?uploads", nil, headers...).text("UploadId")
+		etag := u.ok("PUT "+upload+"&partNumber=1", []byte("2")).header.Get("Etag")
+		u.ok("POST "+upload, []byte("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag+"</ETag></Part></CompleteMultipartUpload>"))
+		return txn.Commit(u.t.Context(), client.PublishOptions{Key: "key"})
 	}
-	knownbug.Expect(u.t, "key-and-s3-headers", outcome.Replayed, "a key is replayed for a transaction whose S3 object has other headers")
+	first, err := commit("Content-Encoding", "gzip")
+	must(u.t, err)
+	if again, err := commit("Content-Encoding", "gzip"); err != nil || !again.Replayed || again.Version != first.Version {
+		u.t.Errorf("a repeat gave %+v, %v", again, err)
+	}
+	for _, others := range [][]string{nil, {"Content-Encoding", "br"}, {"Content-Encoding", "gzip", "Cache-Control", "no-store"}} {
+		if outcome, err := commit(others...); client.Code(err) != client.Invalid {
+			u.t.Errorf("the key with %q gave %+v, %v", others, outcome, err)
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -105,7 +104,7 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 	switch {
 	case fate.Version != 0 && (!found || used.Version == fate.Version):
 		if !found {
-			s.keepKey(key, &pb.Key{Fingerprint: compared(options, nil), Version: fate.Version})
+			s.keepKey(key, contents{}.compared(options).key(fate.Version))
 		}
 		s.noteMerge(name, options)
 		return replayed(fate.Version)
@@ -120,7 +119,7 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 		if s.header.Level >= level.One {
 			return failed(errOtherBranch(key, used.Version, name))
 		} else if len(options.KeyDigest) > 0 {
-			return s.replay(key, compared(options, nil))
+			return s.replay(key, contents{}.compared(options))
 		}
 		return replayed(used.Version)
 	case fate.Lease != 0:
@@ -138,7 +137,7 @@ func errOtherBranch(key string, version uint64, name string) error {
 // isRerun reports whether a branch is open and holds just what the key has published, as when a whole job runs again. Its merge ends it.
 func (s step) isRerun(fate *pb.Fate, used *pb.Key) bool {
 	t := s.leases.open[fate.Lease].GetTransaction()
-	return t != nil && t.Commit == nil && len(t.Jobs) == 0 && bytes.Equal(used.Fingerprint, fingerprintOf(t))
+	return t != nil && t.Commit == nil && len(t.Jobs) == 0 && s.contentsOf(t).match(used)
 }
 
 // noteMerge follows a transaction's commit that was answered with a version.

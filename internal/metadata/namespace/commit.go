@@ -24,8 +24,8 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if commit.Options.GetIdempotencyKey() != "" || len(commit.Call) > 0 {
 		fingerprint = addChanges(nil, commit.Changes)
 	}
-	call := newCall(commit.Call, fingerprint, commit.Attempt)
-	if decided := cmp.Or(s.replayCall(call), s.prejudge(commit.Options, fingerprint)); decided != nil {
+	call, published := newCall(commit.Call, fingerprint, commit.Attempt), contents{fingerprint, s.doorHeadersOf(nil)}
+	if decided := cmp.Or(s.replayCall(call), s.prejudge(commit.Options, published)); decided != nil {
 		return decided
 	}
 	completed := completedBy(commit.Changes)
@@ -54,7 +54,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 
 	// Every check is behind it.
 	s.enterCommit(commit)
-	s.newVersion(commit.Options, fingerprint, uint64(len(p.edits)), len(p.edits) <= maxListedChanges)
+	s.newVersion(commit.Options, published, uint64(len(p.edits)), len(p.edits) <= maxListedChanges)
 	for _, path := range p.paths() {
 		e := p.edits[path]
 		s.reference(e.after)
@@ -81,8 +81,8 @@ func countOf(file *pb.File) int64 {
 
 // prejudge answers a commit by its idempotency key, which comes before any condition, or by its condition
 // on the head. It is nil if neither decides.
-func (s step) prejudge(options *varvepb.CommitOptions, fingerprint []byte) *pb.Result {
-	if replayed := s.replay(options.GetIdempotencyKey(), compared(options, fingerprint)); replayed != nil {
+func (s step) prejudge(options *varvepb.CommitOptions, c contents) *pb.Result {
+	if replayed := s.replay(options.GetIdempotencyKey(), c.compared(options)); replayed != nil {
 		return replayed
 	}
 	if hasIfHead(options) && *options.IfHead != s.header.Head {
@@ -94,14 +94,14 @@ func (s step) prejudge(options *varvepb.CommitOptions, fingerprint []byte) *pb.R
 }
 
 // newVersion moves the head. listed is as for addVersion.
-func (s step) newVersion(options *varvepb.CommitOptions, fingerprint []byte, changes uint64, listed bool) {
+func (s step) newVersion(options *varvepb.CommitOptions, c contents, changes uint64, listed bool) {
 	h := s.header
 	s.addVersion(&pb.Version{
 		UnixMs: s.unixMs, Message: options.GetMessage(), Author: options.GetAuthor(), Committer: options.GetCommitter(),
 		Changes: changes, ChangesBefore: h.Changes,
 	}, listed)
 	h.Changes += changes
-	s.useKey(options.GetIdempotencyKey(), compared(options, fingerprint))
+	s.useKey(options.GetIdempotencyKey(), c.compared(options))
 }
 
 // change writes into the tables what a version did to a path. The new file comes with its references,

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -42,7 +44,11 @@ func addChanges(fingerprint []byte, changes []*pb.Change) []byte {
 
 // addFile counts a long transaction's file in or out. There a later write replaces an earlier one, so what
 // counts is the file that a path ends up with, and neither the order of the writes nor their number.
-func addFile(t *pb.Transaction, sign int, path string, file *pb.File) {
+func (s step) addFile(t *pb.Transaction, sign int, path string, file *pb.File) {
+	t.DoorHeaders = s.doorHeadersOf(t)
+	if o := file.Object; len(t.DoorHeaders) > 0 && len(o.GetHeaders()) > 0 && !o.Native {
+		t.DoorHeaders = addDigest(t.DoorHeaders, sign, digestOf(appendFields(appendFields(nil, path), o.Headers...)))
+	}
 	put := &varvepb.Change_Put{Put: &varvepb.Put{ContentType: file.ContentType, Metadata: metadataMap(file.Metadata)}}
 	change := &pb.Change{Change: &varvepb.Change{Path: path, Op: put}, Blocks: file.Blocks, Object: file.Object}
 	t.Fingerprint = addDigest(t.Fingerprint, sign, digestOf(describeChange(change)))
@@ -63,22 +69,55 @@ func addRemovals(t *pb.Transaction, changes []*pb.Change) {
 
 func fingerprintOf(t *pb.Transaction) []byte { return addDigest(t.Fingerprint, 1, t.Removals) }
 
-// compared returns what a commit's key compares: the fingerprint of its changes, unless the caller has given a digest of its own.
-func compared(options *varvepb.CommitOptions, fingerprint []byte) []byte {
-	if len(options.GetKeyDigest()) == 0 {
-		return fingerprint
+// doorHeadersOf sums up the headers of the files that a transaction has from the S3 door. Level 0 left those out of the fingerprints
+// that its keys still hold, so they are summed apart. The sum is nil if it is not known. The transaction is nil for a plain commit.
+func (s step) doorHeadersOf(t *pb.Transaction) []byte {
+	switch {
+	case s.header.Level < level.One:
+		return nil
+	case t == nil || t.Kind != pb.Transaction_KIND_LONG || len(t.Fingerprint) == 0:
+		return []byte{0}
 	}
-	return digestOf(append([]byte("\x00key digest"), options.KeyDigest...))
+	return t.DoorHeaders
+}
+
+// contents is what an idempotency key compares.
+type contents struct{ fingerprint, doorHeaders []byte }
+
+func (s step) contentsOf(t *pb.Transaction) contents {
+	return contents{fingerprintOf(t), s.doorHeadersOf(t)}
+}
+
+// compared returns the contents, unless the caller has given a digest of its own.
+func (c contents) compared(options *varvepb.CommitOptions) contents {
+	if len(options.GetKeyDigest()) == 0 {
+		return c
+	}
+	return contents{fingerprint: digestOf(append([]byte("\x00key digest"), options.KeyDigest...))}
+}
+
+func (c contents) key(version uint64) *pb.Key {
+	return &pb.Key{Fingerprint: c.fingerprint, DoorHeaders: c.doorHeaders, Version: version}
+}
+
+// match passes over headers that either side has not summed up, so that a true repeat is never refused.
+func (c contents) match(used *pb.Key) bool {
+	unknown := len(c.doorHeaders) == 0 || len(used.DoorHeaders) == 0
+	return bytes.Equal(c.fingerprint, used.Fingerprint) &&
+		(unknown || bytes.Equal(bytes.TrimRight(c.doorHeaders, "\x00"), bytes.TrimRight(used.DoorHeaders, "\x00")))
+}
+
+func appendFields(out []byte, fields ...string) []byte {
+	for _, field := range fields {
+		out = append(binary.AppendUvarint(out, uint64(len(field))), field...)
+	}
+	return out
 }
 
 // describeChange is an encoding that, unlike protobuf's, is the same on every replica and for ever.
 func describeChange(c *pb.Change) []byte {
 	var out []byte
-	add := func(fields ...string) {
-		for _, field := range fields {
-			out = append(binary.AppendUvarint(out, uint64(len(field))), field...)
-		}
-	}
+	add := func(fields ...string) { out = appendFields(out, fields...) }
 	change := c.GetChange()
 	add(change.GetPath())
 	switch put, from := change.GetPut(), change.GetCopy(); {
@@ -89,7 +128,7 @@ func describeChange(c *pb.Change) []byte {
 				add("metadata", name, put.Metadata[name])
 			}
 		}
-		if c.Object.GetNative() { // Keys that are in use were made without the headers of the S3 door's puts.
+		if c.Object.GetNative() { // See doorHeadersOf for the others'.
 			for _, field := range c.Object.Headers {
 				add("header", field)
 			}

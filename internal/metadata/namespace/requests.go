@@ -142,7 +142,7 @@ func (s step) checkRequest(command *pb.Command) error {
 }
 
 // replay answers a commit whose idempotency key has already succeeded, and is nil for any other.
-func (s step) replay(key string, fingerprint []byte) *pb.Result {
+func (s step) replay(key string, c contents) *pb.Result {
 	if key == "" {
 		return nil
 	}
@@ -150,7 +150,7 @@ func (s step) replay(key string, fingerprint []byte) *pb.Result {
 	if !s.rows.Get(textKey(tableKeys, key), used) {
 		return nil
 	}
-	if !bytes.Equal(used.Fingerprint, fingerprint) {
+	if !c.match(used) {
 		return failed(errs.New(errs.Invalid, "the idempotency key %q made version %d, with other paths or contents; use a new key", key, used.Version))
 	}
 	return replayed(used.Version)
@@ -161,9 +161,9 @@ func replayed(version uint64) *pb.Result {
 }
 
 // useKey records that a key has made the head.
-func (s step) useKey(key string, fingerprint []byte) {
+func (s step) useKey(key string, c contents) {
 	if key != "" {
-		s.keepKey(key, &pb.Key{Fingerprint: fingerprint, Version: s.header.Head})
+		s.keepKey(key, c.key(s.header.Head))
 	}
 }
 

@@ -53,7 +53,7 @@ func (t *modelTxn) spelled() string {
 	for path, e := range t.edits {
 		if e.file != nil && !e.restored {
 			put := &varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: e.file.put}}
-			lines = append(lines, spellChange(&pb.Change{Change: put, Blocks: e.file.blocks}))
+			lines = append(lines, spellChange(&pb.Change{Change: put, Blocks: e.file.blocks, Object: e.file.object}))
 		}
 	}
 	return inAnyOrder(lines)
@@ -65,13 +65,18 @@ func (s *sim) runAgain() {
 		return
 	}
 	changes, options := s.drawChanges(s.history[s.newest()].files), &varvepb.CommitOptions{IdempotencyKey: fmt.Sprint("job", s.serial)}
+	byS3 := s.oneIn(3)
 	for range 2 {
 		ref := s.beginNow(pb.Transaction_KIND_LONG).ref
 		if first := changes[0].Change; !first.Recursive && s.oneIn(2) {
 			s.write(ref, s.putting(first.Path))
 		}
 		for _, i := range s.Perm(len(changes)) {
-			s.write(ref, changes[i])
+			change := changes[i].CloneVT()
+			if byS3 && change.Change.GetPut() != nil && s.oneIn(2) {
+				change.Object = &pb.Object{Headers: []string{"Content-Encoding", oneOf(s, "gzip", "gzip", "br")}}
+			}
+			s.write(ref, change)
 		}
 		s.deliver(&pb.Command{Request: s.newID(), Op: &pb.Command_CommitTransaction{
 			CommitTransaction: &pb.CommitTransaction{Transaction: ref, Options: options},

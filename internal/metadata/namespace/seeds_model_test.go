@@ -51,6 +51,7 @@ type plainFile struct {
 	// parity is what each block was asked to survive.
 	parity   []uint32
 	put      *varvepb.Put
+	object   *pb.Object
 	version  uint64
 	uploaded bool
 }
@@ -76,7 +77,7 @@ func (f *plainFile) equals(g *plainFile) bool {
 	if f == nil || g == nil {
 		return f == g
 	}
-	return alike(f.put, g.put) && slices.EqualFunc(f.blocks, g.blocks, alike)
+	return alike(f.put, g.put) && slices.Equal(f.object.GetHeaders(), g.object.GetHeaders()) && slices.EqualFunc(f.blocks, g.blocks, alike)
 }
 
 type modelKey struct {
@@ -242,7 +243,7 @@ func (p planner) add(c *pb.Change) {
 	}
 	switch op := change.Op.(type) {
 	case *varvepb.Change_Put:
-		file := plainFile{blocks: c.Blocks, put: op.Put, uploaded: true}
+		file := plainFile{blocks: c.Blocks, put: op.Put, object: c.Object, uploaded: true}
 		for _, b := range c.Blocks {
 			file.parity = append(file.parity, simScheme(p.protection, b).Parity)
 		}

@@ -173,7 +173,7 @@ func (r reader) checkFile(in sight, path string) {
 
 func (r reader) checkLocated(query *pb.Query, found *pb.Located, file *plainFile) {
 	want := r.described(query.GetLocate().Path, file)
-	want.Metadata, want.Etag = file.put.Metadata, found.File.Etag
+	want.Metadata, want.S3Headers, want.Etag = file.put.Metadata, metadataMap(file.object.GetHeaders()), found.File.Etag
 	wantSame(query, []*varvepb.File{withoutOwnTime(found.File)}, []*varvepb.File{want})
 	var blocks []*blockpb.Block
 	for _, place := range found.Places {

@@ -310,10 +310,10 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 		case t.Kind == pb.Transaction_KIND_LONG:
 			s.release(old.GetFile())
 			if old.GetSummed() {
-				addFile(t, -1, path, old.File)
+				s.addFile(t, -1, path, old.File)
 			}
 			if intent.Summed = e.after != nil && !e.restored; intent.Summed {
-				addFile(t, 1, path, e.after)
+				s.addFile(t, 1, path, e.after)
 			}
 			if e.after != nil {
 				e.after.UnixMs, t.Written = s.unixMs, s.index

@@ -150,7 +150,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 // prejudgeTransaction answers a commit that is decided without looking at its intents, and is else nil.
 func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOptions) *pb.Result {
 	t := lease.Transaction
-	result := cmp.Or(s.replayCall(newCall(t.Call, fingerprintOf(t), t.Attempt)), s.prejudge(options, fingerprintOf(t)))
+	result := cmp.Or(s.replayCall(newCall(t.Call, fingerprintOf(t), t.Attempt)), s.prejudge(options, s.contentsOf(t)))
 	switch ended := s.checkCompletion(t.Completes); {
 	case result.GetOutcome() != nil:
 		s.noteMerge(t.Ref, options)
@@ -208,7 +208,7 @@ func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
 
 // publish makes the version. It costs the same however many intents there are.
 func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.CommitOptions) {
-	s.newVersion(options, fingerprintOf(lease.Transaction), l.Changes, false)
+	s.newVersion(options, s.contentsOf(lease.Transaction), l.Changes, false)
 	s.noteMerge(lease.Transaction.Ref, options)
 	s.recordCall(newCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.header.Head)
 	s.header.Files += uint64(l.Files)
