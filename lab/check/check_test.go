@@ -36,6 +36,7 @@ func newStory() *story {
 	s.loser = s.write(Write{Changes: takeLock}, Call{Code: "conflict", Version: 2, Files: []File{{"lock", 2, 0}}})
 	s.named = s.write(Write{Snapshot: "paper"}, Call{Code: CodeOK, Version: 2})
 	s.rival = s.write(Write{Snapshot: "paper"}, Call{Code: "conflict"})
+	s.write(Write{Snapshot: "paper", Of: 2}, Call{Code: CodeOK, Version: 2, Replayed: true})
 	s.missing = s.write(Write{Changes: []Change{{Path: "c"}}}, Call{Code: "not_found"})
 	s.doubted = s.write(Write{Changes: []Change{{Path: "c", From: "b", Move: true}}}, Call{Code: codeLost})
 	s.refused = s.write(Write{Changes: putA}, Call{Code: "unavailable"})

@@ -85,7 +85,7 @@ func (c *checker) checkAgreement(w *Write, calls attempts) {
 		switch {
 		case call.Code == CodeOK && call.Replayed:
 			c.count("replays by key")
-			if w.Key == "" && w.End != endCommit {
+			if pins := w.Snapshot != "" && !w.Remove; w.Key == "" && w.End != endCommit && !pins {
 				c.breach(appliedOnce, "a write with no key was said to be replayed", w, calls)
 			}
 		case call.Code == CodeOK && call.Request != original.Request:

@@ -211,6 +211,7 @@ func onlyAnEmptyBucketIsDeleted(u user, c *harness.Cluster) {
 	u.ok("DELETE /emptied", nil)
 	u.want("NoSuchBucket", "GET /emptied", nil)
 	u.want("OperationAborted", "PUT /emptied", nil)
+	u.reuse(c, "/emptied")
 }
 
 func anUploadLivesWhileItsPartsCome(u user, c *harness.Cluster) {
