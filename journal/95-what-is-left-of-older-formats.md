@@ -15,6 +15,8 @@ full log or checkpoint, which is every six hours. A follower that lags gets olde
 | Look through the log before the directory is marked, and refuse it | Never wrong, and the way back stays open. But a directory that f68191e had served from does not open, and a node whose older entries were never committed is refused by this build and gets nowhere with that one, once its peers have moved on. |
 | **Keep their rules, behind one question** | Chosen. `loggedBefore(format)` in `migration.go` replaces the seven switches and the eighth. No leader sets any of them. |
 
+The first and the last were run. The two between were judged on paper: the test with real builds opens just such a directory, and would have had to accept a refusal.
+
 ## The rows
 
 | kept | why a directory of 4.10 can need it |
