@@ -145,7 +145,8 @@ type Error struct {
 	// The paths at fault. In a conflict each has its present version, 0 if it is absent.
 	Paths []*PathVersion `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
 	// In a conflict, the namespace's newest version; or, for a request with a `seen_epoch`, the map's epoch.
-	Head         uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
+	Head uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
+	// A `full` without it is not cured by waiting, and its message says by what.
 	RetryAfterMs uint32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The log has recorded this error as the request's outcome, so no other attempt was or will be applied.
 	Settled bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
@@ -840,7 +841,7 @@ type Key struct {
 	Admin bool `protobuf:"varint,4,opt,name=admin,proto3" json:"admin,omitempty"`
 	// In the order of their namespaces.
 	Grants []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
-	// From RevokeKey: the gateways that could not be told. One that runs takes the key until it hears from another node.
+	// Always empty: while a gateway has not heard of a revocation, RevokeKey answers with an Error that names it.
 	UnheardBy     []string `protobuf:"bytes,215,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -29,7 +29,7 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 	case s.leaseOf(name) != 0:
 		return failed(errs.New(errs.Conflict, "there is already a branch %q", name))
 	case s.leases.branches >= maxBranches:
-		return failed(errs.New(errs.Full, "the namespace has %d branches; merge or delete some", maxBranches))
+		return failed(s.neverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
 	}
 	base, err := resolve(s.rows, s.header, begin.Ref)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author})); err != nil {
