@@ -346,7 +346,6 @@ func (s *sim) observeExpiry(command *pb.Command) {
 
 func (s *sim) checkHeader() {
 	mustHold(s.machine.leases.checkTotals())
-	mustHold(s.machine.leases.checkTotals())
 	h, head, bytes := s.machine.header, s.history[s.newest()].files, uint64(0)
 	for _, file := range head {
 		bytes += file.size()
