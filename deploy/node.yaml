@@ -15,3 +15,6 @@ join: [store-1:9400, store-2:9400, store-3:9400]
 
 # Where others reach this node, if not at its host name.
 # advertise: 192.0.2.11:9400
+
+# Only for a cluster of one or two meta nodes, which otherwise serves nobody after a restart.
+# single-voter: true

@@ -56,5 +56,5 @@ fills a learner, so a move takes longer by one hashing of the rows. A voter that
 ## Left open
 
 A wrong row is served until the next checkpoint, and a wrong replica of the root passes its map on until then. The scrub reads past Pebble's
-cache but not past the kernel's. The footers of our table format have no checksum. Two builds that write different rows for one entry would
+cache but not past the kernel's. The footers of our table format have no checksum (see [journal 117](117-a-tables-footer.md)). Two builds that write different rows for one entry would
 have the minority replaced, so an upgrade must not change what an old entry does.

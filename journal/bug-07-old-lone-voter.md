@@ -17,7 +17,7 @@ that had joined after the image: it had no addresses for them.
 - That let in a member which it had down and which held no mark of it, as only its watchers do, and that member took the diverged map. So the answer to a visit also says how many replicas the root has ever had.
   A lone leader that knows of fewer refuses the member, and after a fresh read of its root counts as rolled back (`compareRoots`; `TestAnImageThatHasLedAloneGivesItsMapToNoNodeThatKnowsOfALaterRoot`).
 
-**What no fix can reach.** An image that knows of no other living node, started where none can reach it, is byte for byte a cluster of one node that has restarted.
+**What no fix can reach** (wrong: [journal 116](116-a-lone-voter-serves-nobody.md) closes it). An image that knows of no other living node, started where none can reach it, is byte for byte a cluster of one node that has restarted.
 One of the two must be served wrongly, and a cluster of one node has to start. It answers its own clients from the old state until the first call gets through.
 No cost that the promises allow tells them apart. A longer wait only moves the moment, and must end well within the 30 s of P38. To wait for the addresses in `--join`, which lie outside the image,
 would stop for good a cluster of one whose other nodes were never started.

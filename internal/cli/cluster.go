@@ -21,6 +21,7 @@ func (a *app) initCommand() *cobra.Command {
 			}
 			return a.print(map[string]string{"cluster_id": id}, func(p page) {
 				p.line("founded the cluster %s; other nodes join it with `varve serve --join %s`", id, args[0])
+				p.line("until it has three meta nodes, it serves after a restart only if they run with --single-voter")
 				p.line("with the token, `varve config --endpoint %s --cluster-id %s` gives you its first admin key", args[0], id)
 			})
 		})

@@ -53,6 +53,10 @@ func (a *app) serveCommand() *cobra.Command {
 	// because a small cluster cannot be told from one that is still forming, whose namespaces would stay weak (journal 46).
 	// Set it on a cluster that is meant to stay small.
 	flags.IntVar(&config.SmallCluster, "small-cluster", 0, "make the protection that is suggested for `N` stores the default of new namespaces")
+	// This lets a cluster of one or two meta nodes serve after a restart. It is off because a restart cannot be told from an
+	// image of the time before the cluster grew, so with it the metadata never gets a second voter (journal 116). Set it on
+	// every meta node of a cluster that has under three, and take it away to grow.
+	flags.BoolVar(&config.SingleVoter, "single-voter", false, "for a cluster of one or two meta nodes: keep the metadata on one voter, which serves alone after a restart")
 	flags.DurationVar(&config.DownAfter, "down-after", 0, "how long a node may be silent before it is marked down (default 10s)")
 	flags.DurationVar(&config.Beat, "beat", 0, "how long a busy gateway gathers small commits; a leader gathers for half as long (default 8ms, or 12ms on one core)")
 	flags.DurationVar(&config.QueueDelay, "queue-delay", 0, "the mean delay at which an overloaded namespace's commits are held; that begins once it has stood at four times this (default 30ms)")

@@ -49,6 +49,9 @@ type Config struct {
 
 	Security
 
+	// SingleVoter is for a cluster of one or two meta nodes. A group whose only voter is this node then serves after a
+	// restart too, and never gains another voter. It is a setting, since nothing on the disk can tell an old image.
+	SingleVoter bool
 	// SmallCluster, if not 0, gives a namespace that is created through this node, with no protection, the one that is
 	// suggested for so many stores.
 	SmallCluster int

@@ -39,6 +39,7 @@ func TestADirectoryOfTheFormerFormatIsMarkedBeforeItIsOpened(t *testing.T) {
 		t.Error("the directory has changed")
 	}
 
+	p.SingleVoter = true
 	p = s.start(p.Config)
 	s.awaitSettled([]*process{p})
 	must(t, s.change(s.client(p), client.Delete("kept")))

@@ -95,7 +95,7 @@ func TestAFounderThatCrashedBeforeItsRootExistedCarriesOn(t *testing.T) {
 	identity, err := membership.LoadIdentity(first.FS, first.Dir)
 	must(t, err)
 	identity.HasRun = false
-	config := blank("n1", "a")
+	config := blank("n1", "a", "n1:1", "n2:1")
 	must(t, config.FS.MkdirAll(config.Dir, 0o700))
 	must(t, membership.SaveIdentity(config.FS, config.Dir, identity))
 	s.awaitSettled([]*process{s.start(config), s.start(blank("n2", "b", "n1:1"))})

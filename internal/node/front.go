@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/replicas"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
 	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
@@ -216,6 +217,8 @@ func (f *front) checkServing(running *running) error {
 		return errStopping()
 	case running.parts.Maps.Map().Epoch() == 0:
 		return errs.New(errs.Unavailable, "this node has lost its map of the cluster; it needs a member among its --join addresses")
+	case running.server != nil && len(running.parts.Maps.Map().Root()) == 1:
+		return running.server.CheckLone(cluster.RootGroup)
 	}
 	return nil
 }

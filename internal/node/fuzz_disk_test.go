@@ -52,7 +52,9 @@ func FuzzNodeDirectories(f *testing.F) {
 			wait = patience
 		}
 		defer closeSoon(y)
-		p := y.start(t, yardConfig(files.Damaged(fuzztest.NewScript(damage, 18)).Restore(t), "n1"))
+		config := yardConfig(files.Damaged(fuzztest.NewScript(damage, 18)).Restore(t), "n1")
+		config.SingleVoter = true
+		p := y.start(t, config)
 		ctx, cancel := context.WithTimeout(t.Context(), wait)
 		defer cancel()
 		go func() { <-p.ended; cancel() }()

@@ -4,27 +4,42 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
+	"net/http"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
 // newLoneOutage is a cluster of one node, as every cluster begins.
 func newLoneOutage(t *testing.T, downAfter time.Duration) *outage {
+	return newOneNode(t, downAfter, false)
+}
+
+// newSingleVoter is one that is set to stay on one voter.
+func newSingleVoter(t *testing.T, downAfter time.Duration) *outage {
+	return newOneNode(t, downAfter, true)
+}
+
+func newOneNode(t *testing.T, downAfter time.Duration, singleVoter bool) *outage {
 	o := &outage{site: newSite(t), nodes: map[string]*process{}, voters: []string{"n1"}}
-	config := blank("n1", "a")
+	config := blank("n1", "a", "n1:1", "n2:1")
 	config.FS, config.ReplaceAfter, config.DownAfter, config.SmallCluster = disktest.New(), time.Hour, downAfter, 1
+	config.SingleVoter = singleVoter
 	o.run(config)
 	o.await("the node listens", func() bool { return o.greet(o.nodes["n1"], "") != nil })
 	var err error
-	o.id, err = o.client(o.nodes["n1"]).Init(t.Context(), client.InitOptions{})
+	o.id, err = o.client(o.nodes["n1"]).Init(t.Context(), client.InitOptions{Force: true})
 	must(t, err)
 	_, err = o.client(o.nodes["n1"]).CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
 	must(t, err)
@@ -32,14 +47,20 @@ func newLoneOutage(t *testing.T, downAfter time.Duration) *outage {
 	return o
 }
 
-func (o *outage) growTo(nodes int) {
+func (o *outage) joinUpTo(nodes int) {
 	o.t.Helper()
 	for n := len(o.nodes) + 1; n <= nodes; n++ {
 		config := blank(fmt.Sprint("n", n), "abc"[n-1:n], "n1:1")
 		config.FS, config.ReplaceAfter, config.DownAfter, config.SmallCluster = disktest.New(), time.Hour, o.nodes["n1"].DownAfter, 1
+		config.SingleVoter = o.nodes["n1"].SingleVoter
 		o.run(config)
 		o.await("it has joined", func() bool { return o.mapAt(o.nodes[config.Name]).NodeNamed(config.Name) != nil })
 	}
+}
+
+func (o *outage) growTo(nodes int) {
+	o.t.Helper()
+	o.joinUpTo(nodes)
 	o.await("the groups have grown", func() bool {
 		m := o.mapAt(o.nodes[fmt.Sprint("n", nodes)])
 		return nodes < 3 || len(m.Root()) == 3 && len(m.Namespace("tiles").GetReplicas()) == 3
@@ -79,26 +100,73 @@ func TestAnImageOfALoneNodeIsFoundOutByTheNodesThatJoinedLater(t *testing.T) {
 	o.expectNoOldHead()
 }
 
-// By then it has led by itself, and its map has gone another way than theirs.
-func TestAnImageOfALoneNodeThatWasCutOffIsFoundOutLate(t *testing.T) {
-	o := newLoneOutage(t, downAfter)
-	image := o.outgrow()
-	o.cutOff("n1")
-	o.run(image)
-	// Nothing can tell this from a cluster of one node that has restarted.
-	var head uint64
-	o.await("it answers", func() bool {
-		ns, err := o.client(o.nodes["n1"]).GetNamespace(t.Context(), "tiles")
-		head = ns.Head
-		return err == nil
-	})
-	knownbug.Expect(t, "07", head == o.head-1, "an image that knows of no other node, and that none can reach, gives its old head")
-	for i := range o.mapAt(o.nodes["n2"]).Epoch() + 10 {
+// outrun has an image of n1 that leads alone change its map until the epoch is far beyond the cluster's.
+func (o *outage) outrun(real string) {
+	o.t.Helper()
+	for i := range o.mapAt(o.nodes[real]).Epoch() + 10 {
 		o.await("it makes a namespace", func() bool {
-			_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), fmt.Sprint("more", i), client.CreateOptions{})
+			_, err := o.client(o.nodes["n1"]).CreateNamespace(o.t.Context(), fmt.Sprint("more", i), client.CreateOptions{})
 			return err == nil || client.Code(err) == client.Conflict
 		})
 	}
+}
+
+// wantRefusedAsLone waits until a node says why it does not serve. It fails the test at any answer.
+func (o *outage) wantRefusedAsLone(via string) {
+	o.t.Helper()
+	for method, request := range map[string]string{
+		"ListNamespaces":  `{}`,
+		"CreateNamespace": `{"name": "other"}`,
+		"GetNamespace":    `{"name": "tiles"}`,
+		"Stat":            `{"namespace": "tiles", "ref": "v1", "path": "1"}`,
+		"Commit":          `{"namespace": "tiles", "changes": [{"path": "lost", "put": {}}]}`,
+	} {
+		o.await(via+" refuses "+method+" and names the setting", func() bool {
+			response, err := (&http.Client{Transport: o.transport()}).Post("http://"+via+":1/v1/"+method, "application/json", strings.NewReader(request))
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			body, _ := io.ReadAll(response.Body)
+			if response.StatusCode < http.StatusInternalServerError {
+				o.t.Fatalf("%s answers %s with %s", via, method, body)
+			}
+			return strings.Contains(string(body), "--single-voter")
+		})
+	}
+}
+
+// Two empty nodes on its side of the cut would let it grow a second time.
+func TestAnImageOfALoneNodeThatIsCutOffServesNobodyAndAdmitsNobody(t *testing.T) {
+	t.Parallel()
+	for why, join := range map[string][]string{"does not answer": {"n1:1", "n2:1", "n3:1"}, "names no other": {"n1:1"}} {
+		t.Run(why, func(t *testing.T) {
+			o := newLoneOutage(t, downAfter)
+			image := o.outgrow()
+			image.Join = join
+			o.sever(func(a, b string) bool { return a == "n1" && (b == "n2" || b == "n3") })
+			o.run(image)
+			for _, empty := range []*process{o.start(blank("n4", "b", "n1:1")), o.start(blank("n5", "c", "n1:1"))} {
+				o.await("an empty node is told why it cannot join", func() bool {
+					_, body := o.request("GET", empty, "/readyz")
+					return strings.Contains(body, why)
+				})
+			}
+			o.wantRefusedAsLone("n1")
+			o.heal()
+			o.expectNoOldHead()
+		})
+	}
+}
+
+// The setting says what is not so. The image then serves, and its map goes another way than the cluster's.
+func TestAnImageThatIsWronglySetToBeTheSingleVoterIsFoundOutAndHarmsNoOtherNode(t *testing.T) {
+	o := newLoneOutage(t, downAfter)
+	image := o.outgrow()
+	image.SingleVoter = true
+	o.cutOff("n1")
+	o.run(image)
+	o.outrun("n2")
 	o.heal()
 	o.await("it is a new incarnation", func() bool { return o.mapAt(o.nodes["n2"]).NodeNamed("n1").GetIncarnation() == 2 })
 	o.commit("n1")
@@ -115,29 +183,54 @@ func TestAnImageOfALoneVoterWaitsForTheOtherNodeThatItKnows(t *testing.T) {
 	o.expectNoOldHead()
 }
 
-func TestALoneVoterThatRestartsWhileTheOtherNodeIsAwayGoesOnWhenThatReturns(t *testing.T) {
-	o := newLoneOutage(t, 4*downAfter)
+func TestALoneVoterThatHasRestartedServesThroughNoGatewayUntilItHasGrown(t *testing.T) {
+	o := newLoneOutage(t, downAfter)
 	o.growTo(2)
-	disks := o.end(false, "n1", "n2")
-	o.run(disks[0])
-	knownbug.Expect(t, "away-and-restarted", !o.answersSoon("n1"), "a lone voter that has restarted waits for a node that is no voter")
-	o.run(disks[1])
+	o.run(o.end(true, "n1", "n2")...)
+	o.wantRefusedAsLone("n1")
+	o.wantRefusedAsLone("n2")
+	o.growTo(3)
+	o.commit("n2")
+}
+
+func TestASingleVoterServesAfterARestartAndGrowsOnlyOnceThatSettingHasGone(t *testing.T) {
+	o := newSingleVoter(t, downAfter)
+	o.joinUpTo(3)
+	o.awaitSettled(slices.Collect(maps.Values(o.nodes)))
+	o.run(o.end(true, "n1")...)
+	o.commit("n3")
+	o.awaitSettled(slices.Collect(maps.Values(o.nodes)))
+	m := o.mapAt(o.nodes["n1"])
+	for group, replicaSet := range m.ReplicaSets {
+		if replicaSet.Generation != cluster.FirstGeneration {
+			t.Fatalf("group %x has had other replicas: %v", group, replicaSet)
+		}
+	}
+	for _, disk := range o.end(false, "n1", "n2", "n3") {
+		disk.SingleVoter = false
+		o.run(disk)
+	}
+	o.growTo(3)
 	o.commit("n1")
 }
 
-func TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty(t *testing.T) {
+func TestASingleVoterThatRestartsWhileTheOtherNodeIsAwayGoesOnWhateverBecomesOfThat(t *testing.T) {
 	t.Parallel()
-	for _, fate := range []string{"removed", "back empty"} {
+	for _, fate := range []string{"back", "back empty", "removed"} {
 		t.Run(fate, func(t *testing.T) {
-			o := newLoneOutage(t, 4*downAfter)
+			o := newSingleVoter(t, 4*downAfter)
 			o.growTo(2)
 			disks := o.end(false, "n1", "n2")
 			o.run(disks[0])
-			o.voters = []string{"n2", "n1"}
-			o.awaitNamedWait("tiles")
-			if disks[1].FS = disktest.New(); fate == "back empty" {
+			o.commit("n1")
+			switch fate {
+			case "back empty":
+				disks[1].FS = disktest.New()
+				fallthrough
+			case "back":
 				o.run(disks[1])
-			} else {
+				o.commit("n2")
+			case "removed":
 				o.await("it is removed", func() bool {
 					_, err := o.client(o.nodes["n1"]).RemoveNode(t.Context(), "n2", client.RemoveOptions{Force: true})
 					return err == nil
@@ -150,7 +243,7 @@ func TestALoneVoterThatWaitsForANodeGoesOnOnceThatIsRemovedOrBackEmpty(t *testin
 
 // The node's counter lies beside that folder, and stays new.
 func TestALoneVoterWhoseMetaFolderHasGoneBackGivesNoAnswer(t *testing.T) {
-	o := newLoneOutage(t, downAfter)
+	o := newSingleVoter(t, downAfter)
 	image := o.image("n1")
 	o.commit("n1")
 	// Each rise takes a second, and the third comes well after the commit.
@@ -167,7 +260,7 @@ func TestALoneVoterWhoseMetaFolderHasGoneBackGivesNoAnswer(t *testing.T) {
 }
 
 func TestALoneVoterWhoseMetaFolderLacksOnlyItsLastCommitGivesNoAnswer(t *testing.T) {
-	o := newLoneOutage(t, downAfter)
+	o := newSingleVoter(t, downAfter)
 	image := o.image("n1")
 	o.commit("n1")
 	disk := o.end(true, "n1")[0]
@@ -216,13 +309,9 @@ func TestAnImageThatHasLedAloneGivesItsMapToNoNodeThatKnowsOfALaterRoot(t *testi
 	second = o.stopSeen("n2")
 	must(t, second.FS.Remove("/node/ledger"))
 	o.cutOff("n1")
+	image.SingleVoter = true
 	o.run(image, second)
-	for i := range o.mapAt(o.nodes["n3"]).Epoch() + 10 {
-		o.await("it makes a namespace", func() bool {
-			_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), fmt.Sprint("more", i), client.CreateOptions{})
-			return err == nil || client.Code(err) == client.Conflict
-		})
-	}
+	o.outrun("n3")
 	o.sever(func(a, b string) bool { return a == "n1" && b == "n3" })
 	o.await("the image is found out", func() bool {
 		if m := o.mapAt(o.nodes["n2"]); len(m.Namespaces()) > 1 {

@@ -65,6 +65,8 @@ type node struct {
 	// rolledBack is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
 	rolledBack *membership.RolledBack
 	newborn    bool
+	// wasMember says that this life began on a disk that had joined a cluster, which may be an image.
+	wasMember bool
 	// resumable says that this life's replicas were stopped by a hang and forgot nothing, and resumed that the last one's were.
 	resumable, resumed bool
 	// withdrawals are shared by all lives.
@@ -141,7 +143,7 @@ func (n *node) introduce(identity *membershippb.Identity, address string) (err e
 	if n.record, err = n.Config.record(fallback); err != nil {
 		return err
 	}
-	n.record.Address, n.record.DiskId = address, identity.DiskId
+	n.record.Address, n.record.DiskId, n.wasMember = address, identity.DiskId, identity.ClusterId != ""
 	n.record.Cores = uint32(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 	n.members = membership.Config{
 		FS: n.FS, Dir: n.Dir, Address: address, Join: n.Join, DownAfter: n.DownAfter, RepairAfter: n.RepairAfter, Dial: n.Dial, Log: n.Log,
@@ -190,10 +192,11 @@ func (n *node) live(ctx context.Context, front *front) error {
 	if parts.Host != nil {
 		n.manager = replicas.Start(replicas.Config{
 			Net: parts.Net, Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,
-			LowOnRoom: n.server.LowOnRoom,
+			LowOnRoom: n.server.LowOnRoom, SingleVoter: n.SingleVoter,
 		})
 		n.onClose(func() error { n.manager.Close(); return nil })
 		parts.RootSettled = n.manager.RootSettled
+		parts.MayBeOutgrown = func() bool { return n.server.CheckLone(cluster.RootGroup) != nil }
 	}
 	running := &running{manager: n.manager, member: membership.NewMember(n.members, parts), parts: parts, witness: n.witness, server: n.server}
 	running.upkeep = collect.Start(collect.Config{
@@ -286,6 +289,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,
+			MayBeOutgrown: n.wasMember && !n.SingleVoter,
 			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
 			Usage: func() (vfs.DiskUsage, error) { return n.FS.GetDiskUsage(n.FS.PathJoin(n.Dir, metaFolder)) },
 		})

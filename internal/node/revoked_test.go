@@ -40,7 +40,7 @@ func (l *locked) lock(token trust.Token, open []*process) {
 	}
 	for _, p := range open {
 		config := p.Config
-		config.Token = token
+		config.Token, config.SingleVoter = token, len(open) < 3
 		l.nodes = append(l.nodes, l.start(config))
 	}
 	l.admin = l.clientWith(l.first, l.nodes[0])

@@ -12,7 +12,7 @@ func TestARootThatWaitsNeedsNoOperatorThoughANodeComesBackAsItWasBeforeItJoined(
 	t.Parallel()
 	for _, nodes := range []int{2, 3} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
-			o := newLoneOutage(t, 4*downAfter)
+			o := newOneNode(t, 4*downAfter, nodes < 3)
 			o.growTo(nodes - 1)
 			last := blank(fmt.Sprint("n", nodes), "c", "n1:1")
 			last.FS, last.ReplaceAfter, last.DownAfter, last.SmallCluster = disktest.New(), o.nodes["n1"].ReplaceAfter, o.nodes["n1"].DownAfter, 1

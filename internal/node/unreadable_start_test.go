@@ -84,7 +84,7 @@ func TestAClusterThatRestartsNeedsNoOperatorThoughOneLogHasABadSector(t *testing
 }
 
 func TestALogThatCannotBeReadStaysWhileAGroupNeedsItAndServesWhenTheErrorPasses(t *testing.T) {
-	o := newLoneOutage(t, downAfter)
+	o := newSingleVoter(t, downAfter)
 	disk := o.end(false, "n1")[0]
 	reads := o.runWithBadLog(disk)
 	o.awaitProblem("n1", "META_DISK_FAILED")

@@ -47,14 +47,18 @@ func (s *site) crashInto(next build) {
 
 func (s *site) startAs(next build) {
 	s.t.Helper()
+	s.launch(next)
+	s.AwaitRecovery()
+}
+
+func (s *site) launch(next build, flags ...string) {
+	s.t.Helper()
 	s.http.CloseIdleConnections()
 	if s.build = next; next == thisBuild {
-		s.UseBuild(next.path(), "--compare-every=1s")
-	} else {
-		s.UseBuild(next.path())
+		flags = append(flags, "--compare-every=1s")
 	}
+	s.UseBuild(next.path(), flags...)
 	s.StartDev()
-	s.AwaitRecovery()
 }
 
 // admin returns the first admin key, as the present build has handed it out.

@@ -23,6 +23,8 @@ const (
 	zones        = "abcd"
 	joinCount    = 3
 	maxNodes     = 1000
+	// fewestVoters is what a group grows to from one.
+	fewestVoters = 3
 	// dyingTime is how long the nodes of a run that was killed may still hold their ports.
 	dyingTime = 3 * time.Second
 )
@@ -112,6 +114,9 @@ func (l layout) describe(config Config) []Node {
 		}
 		if l.Nodes < namespace.UsualStores {
 			command = append(command, "--small-cluster", fmt.Sprint(l.Nodes))
+		}
+		if l.Nodes < fewestVoters {
+			command = append(command, "--single-voter")
 		}
 		nodes[i] = Node{Name: name, Dir: dir, Metrics: "http://" + address + "/metrics", Command: append(command, config.ServeArgs...)}
 	}

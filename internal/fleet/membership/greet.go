@@ -75,6 +75,9 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 	default:
 		return nil, errs.New(errs.Overloaded, "too many nodes are joining through %s", m.Address)
 	}
+	if err := m.checkNotOutgrown(ctx); err != nil {
+		return nil, err
+	}
 	if err := m.checkSuccession(ctx, application.Join.GetNode()); err != nil {
 		return nil, err
 	}

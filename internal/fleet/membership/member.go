@@ -77,6 +77,8 @@ type Parts struct {
 	StoreDead func() bool
 	// RootSettled reports whether the root's replicas are where they should be. It comes with Host.
 	RootSettled func() bool
+	// MayBeOutgrown reports whether this node is the root's only voter, on a disk that may be an old image. It comes with Host too.
+	MayBeOutgrown func() bool
 }
 
 // Member does a node's share of the cluster's upkeep of itself.

@@ -29,6 +29,7 @@ func (s *Manager) decide(ctx context.Context) {
 		loads := s.loads.update(m)
 		if _, leads := s.leading(cluster.RootGroup); leads {
 			f := s.clocks.facts()
+			f.singleVoter = s.SingleVoter
 			f.loads, f.review = loads, len(loads)+len(known.loads) > 0 && time.Since(reviewed) >= reviewEvery
 			if m != planned || !f.equal(known) || f.review || surged {
 				planned, known = s.planOnce(ctx, m, f), f

@@ -38,7 +38,9 @@ type Config struct {
 	// DownAfter is the unit of patience. ReplaceAfter is how long a node may stay down and keep its replicas,
 	// and how long it must stay up to be given its share.
 	DownAfter, ReplaceAfter time.Duration
-	Log                     *slog.Logger
+	// SingleVoter says that this node serves as a group's only voter even after a restart. Such a group must never gain another.
+	SingleVoter bool
+	Log         *slog.Logger
 }
 
 // Manager is a meta node's part. It must be closed before its Host, whose replicas would else seem lost.

@@ -31,6 +31,8 @@ type facts struct {
 	// a gateway from a home, or move a namespace.
 	loads  map[uint64]load
 	review bool
+	// singleVoter is Config.SingleVoter.
+	singleVoter bool
 }
 
 type planner struct {
@@ -40,12 +42,14 @@ type planner struct {
 	needy, calm []*group
 	// deferred is set once a move has had to wait for its turn.
 	deferred bool
+	// singleVoter leaves a group of one voter as it is.
+	singleVoter bool
 }
 
 // plan returns the changes that the root's leader should make next, at most one for each group. It keeps nothing,
 // so a new leader carries on from wherever the last one stopped.
 func plan(m *cluster.Map, f facts) *clusterpb.ChangeReplicas {
-	p := &planner{draft: newDraft(m, f)}
+	p := &planner{draft: newDraft(m, f), singleVoter: f.singleVoter}
 	p.arrange()
 	for id, replicaSet := range m.ReplicaSets {
 		p.sort(p.group(id, replicaSet))
@@ -78,6 +82,7 @@ func (p *planner) sort(g *group) {
 		p.changes = append(p.changes, change)
 	case g.newcomer.Replica != nil || !g.works():
 		// A group changes one replica at a time, and none without a majority.
+	case p.singleVoter && len(g.voters) == 1:
 	case len(g.voters) < p.size(g) || slices.ContainsFunc(g.voters, member.unwanted):
 		p.needy = append(p.needy, g)
 	case g.margin(member.live) == g.margin(anyone):

@@ -166,6 +166,9 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 		if leads && next.action == rest {
 			next = u.checkProgress(c, status, nextStep(m, c.group, status))
 		}
+		if next.action == promote && u.SingleVoter && len(status.Voters) == 1 {
+			next = step{action: rest} // The root's leader lacks that setting, or has had it only since.
+		}
 		if leads && (next.action == rest || next.action == await) {
 			u.makeWay(ctx, m, c, status)
 		}

@@ -55,12 +55,16 @@ func (w *Witness) Checked() bool {
 }
 
 // Current is that of consensus.Directory. The counter lags, so the watchers' maps count too. A node that no watcher has
-// answered, as one that knows of none, gives those that it has forgotten the time to call on it.
+// answered, as one that knows of none, gives those that it has forgotten the time to call on it. A single voter waits
+// no longer than that for anyone, since no other node has a better copy.
 func (w *Witness) Current() (current bool, silent []transport.Peer) {
 	m := w.Maps.Map()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	answered := false
+	hadTime, answered := !w.serving.IsZero() && time.Since(w.serving) > stragglerTime, false
+	if w.SingleVoter && hadTime && w.ledger.Behind == "" {
+		return true, nil
+	}
 	for peer, known := range w.watchers {
 		stranger := m.Node(peer.Node) == nil
 		unheard := !known.answered && (stranger || !w.cleared)
@@ -70,7 +74,7 @@ func (w *Witness) Current() (current bool, silent []transport.Peer) {
 		answered = answered || known.current && known.answered
 	}
 	slices.SortFunc(silent, func(a, b transport.Peer) int { return cmp.Compare(a.Node, b.Node) })
-	if w.ledger.Behind != "" || !answered && (w.serving.IsZero() || time.Since(w.serving) <= stragglerTime) {
+	if w.ledger.Behind != "" || !answered && !hadTime {
 		return w.Newborn, nil
 	}
 	return len(silent) == 0, silent

@@ -47,6 +47,8 @@ type Config struct {
 	// Newborn says that this very process chose the disk's ID, so that the disk has no past to forget.
 	// HasRun says that a ledger has been written here.
 	Newborn, HasRun bool
+	// SingleVoter says that a group whose only voter is this node has never had another.
+	SingleVoter bool
 
 	Net       *transport.Net
 	Maps      *cluster.Cache

@@ -106,6 +106,8 @@ func (m *Map) chooseFounders(home *clusterpb.Home, asked int) ([]uint64, *errs.E
 	candidates, members := m.candidates()
 	count := asked
 	switch {
+	case asked == 0 && members == 2 && len(m.root) > 1 && m.level >= level.One:
+		count = 2 // The cluster has shrunk. A lone voter would not serve after a restart.
 	case asked == 0 && members < 3:
 		count = 1
 	case asked == 0:

@@ -58,6 +58,8 @@ type Config struct {
 	Directory  consensus.Directory
 	// NameRest is how long a deleted namespace's name rests. 0 means two hours.
 	NameRest time.Duration
+	// MayBeOutgrown keeps a group's only voter from serving clients (lone.go).
+	MayBeOutgrown bool
 	// Withdrawals are those of the process's earlier Servers, or nil.
 	Withdrawals *Withdrawals
 }
@@ -86,6 +88,8 @@ type Server struct {
 	root     rootMaps
 	// withdrawals are the removals that this node has been told of, beside its logs.
 	withdrawals *Withdrawals
+	// mayBeOutgrown is that of Config.
+	mayBeOutgrown bool
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	ctx     context.Context // it ends with Close
@@ -96,7 +100,7 @@ type Server struct {
 // Open brings back the node's replicas and serves them.
 func Open(c Config) (*Server, error) {
 	s := &Server{
-		net: c.Net, maps: c.Maps, log: c.Log,
+		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown,
 		queries: make(chan func(), maxWaitingQueries),
 		asked:   make(chan struct{}, 1),
 		looks:   make(chan struct{}, maxLooks),
@@ -184,7 +188,7 @@ type call struct {
 }
 
 func (s *Server) handle(kind transport.Kind, serve func(call)) {
-	s.net.Handle(kind, func(_ transport.Peer, data []byte, reply transport.Reply) {
+	s.net.Handle(kind, func(from transport.Peer, data []byte, reply transport.Reply) {
 		if reply == nil {
 			return
 		}
@@ -192,6 +196,10 @@ func (s *Server) handle(kind transport.Kind, serve func(call)) {
 		request := &metapb.Request{}
 		if err := request.UnmarshalVT(data); err != nil {
 			reply(nil, errs.New(errs.Invalid, "malformed request: %v", err))
+			return
+		}
+		if err := s.screenLone(kind, from, request); err != nil {
+			reply(nil, err)
 			return
 		}
 		if kind == kindQuery && !request.AnyReplica && !request.ThisReplica {
