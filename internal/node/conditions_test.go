@@ -117,7 +117,8 @@ func TestTheNativeDoorRefusesConditionsThatItWouldDrop(t *testing.T) {
 func TestTheS3DoorObeysOrRefusesEveryCondition(t *testing.T) {
 	d := newDoor(t)
 	etag := d.want(200, "PUT /tiles/a", "theirs").header.Get("Etag")
-	d.want(400, "PUT /tiles/a", "mine", "If-Match", `""`)
+	d.want(400, "PUT /tiles/a", "mine", "If-Match", "")
+	d.want(412, "PUT /tiles/a", "mine", "If-Match", `""`)
 	d.want(400, "PUT /tiles/a", "mine", "If-None-Match", `"other"`, "If-None-Match", etag)
 	d.want(412, "PUT /tiles/a", "mine", "If-None-Match", "W/"+etag)
 	d.want(501, "PUT /tiles/a", "mine", "X-Amz-If-Match-Size", "1")
