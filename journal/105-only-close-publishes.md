@@ -28,7 +28,7 @@ The order of finalizers in a cycle no longer matters, so the caches' sweeper and
 | `os._exit(1)` there | It skips the handlers that were registered earlier, and loses what the job's unclosed local files still buffer. It is kept for systems without the next. |
 | give C's `exit` a handler, `_exit(1)`, through `__cxa_atexit` | Python finishes all its own work first. Chosen. A job's own failing status becomes 1, since no exit handler can see it. |
 
-A worker of `multiprocessing` runs no exit handlers, so it gets a finalizer of that module.
+A worker of `multiprocessing` runs no exit handlers, so it gets a finalizer of that module. On Python 3.13 it runs both, and at first exited with 0, since the handler had cleared the list that the finalizer read.
 
 **What went wrong on the way.** `open_files` stops at the first file whose `close` raises, so a job that handled its exception properly was failed for the other files. They are now discarded with it.
 fsspec's `zip` file system closes the file beneath only from `__del__`, so its `close` now does that.
@@ -42,4 +42,4 @@ h5py reads back from a large file, which the local file of a cache refuses in th
 **Two more of the file system's bugs.** HDF5 calls `truncate` on any file that can seek, and the error killed Python. The file now has `truncate`, and `read`, which HDF5 needs once its cache is full.
 And a write to a branch inside `fs.transaction` outlived the abort. It is refused, and so is one to another transaction.
 
-**Tests.** `python/tests/test_dropped.py` drops some twenty kinds of writer in three ways, and ends jobs in seven.
+**Tests.** `python/tests/test_dropped.py` drops some twenty kinds of writer in three ways, and ends jobs in eight.

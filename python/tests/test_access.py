@@ -115,7 +115,7 @@ def test_an_operation_is_allowed_to_just_those_who_may(client, caller, public, t
 
 def test_a_gateway_that_the_authority_does_not_vouch_for_is_told_nothing(client, ns):
     with pytest.raises(varve.Invalid, match="not trusted.*ca_file"):  # It does not wait, since that would not help.
-        varve.Client(replace(client.config, ca_file="", retry_budget=1e9)).namespace(ns)
+        varve.Client(replace(client.config, ca_file="", retry_budget=60)).namespace(ns)
 
 
 def test_one_gateway_whose_certificate_does_not_fit_is_passed_over(client, ns, monkeypatch):

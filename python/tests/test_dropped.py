@@ -137,6 +137,7 @@ ENDINGS = {
     "caught": "opened()\ntry: fsspec.filesystem('varve').ls('')\nexcept ValueError: pass",
     "exit": "file = opened(); sys.exit(0)",
     "dying": "file = opened(); 1 / 0",
+    "closed too late": "import atexit; atexit.register(lambda: file.close()); file = opened()",
     "never finalized": "import threading as t; t.Thread(target=lambda _: t.Event().wait(), args=[opened()], daemon=True).start()",
     "worker": "import multiprocessing.context as m; (p := m.ForkProcess(None, opened)).start(); p.join(); exit(p.exitcode)",
 }

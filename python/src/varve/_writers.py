@@ -17,9 +17,11 @@ from types import FrameType
 from .errors import Invalid
 
 _open: "weakref.WeakValueDictionary[int, Writer]" = weakref.WeakValueDictionary()
-#: The paths of all the files that this process has dropped, and of those for which no call has raised yet.
+#: The paths of all the files that this process has dropped, of those for which no call has raised, and of those
+#: that its exit has yet to name.
 _dropped: list[str] = []
 _unraised: deque[str] = deque()
+_unnamed: list[str] = []
 _exiting = threading.Event()
 
 
@@ -30,7 +32,7 @@ class Writer:
         self.path, self.pid = path, os.getpid()
         # A handler or a finalizer may write a whole file of its own.
         self._handled, self._finalizer = sys.exc_info()[1], _running_finalizer()
-        self._wrapper_dropped = self.ended = False
+        self._wrapper_dropped = self._dropped = self.ended = False
         _open[id(self)] = self
         _watch_worker(self.pid)
 
@@ -45,6 +47,8 @@ class Writer:
 
     def exception(self) -> BaseException | None:
         """What is cutting the file short. A wrapper closes it in the same way after an exception as without one."""
+        if self._dropped:  # As by an exit handler that runs after this module's.
+            return Invalid(_explain([self.path]))
         exception = sys.exc_info()[1]
         return None if exception is self._handled else exception
 
@@ -62,11 +66,16 @@ class Writer:
             message = f"{self.path} was not published, since {exception!r} may have cut it short; close it before that"
             raise Invalid(message) from exception
 
+    def note_dropped(self) -> None:
+        self.end()
+        self._dropped = True
+        _dropped.append(self.path)
+        _unnamed.append(self.path)
+
     def drop(self) -> None:
         if self.ended or self.pid != os.getpid():  # A forked child leaves it to its parent.
             return
-        self.end()
-        _dropped.append(self.path)
+        self.note_dropped()
         _unraised.append(self.path)
         if _exiting.is_set():
             _report_at_exit()
@@ -115,6 +124,7 @@ def _forget() -> None:
     _open.clear()
     _dropped.clear()
     _unraised.clear()
+    _unnamed.clear()
 
 
 if hasattr(os, "register_at_fork"):
@@ -123,11 +133,10 @@ if hasattr(os, "register_at_fork"):
 
 def _name_losses() -> bool:
     for writer in _still_open():
-        writer.end()
-        _dropped.append(writer.path)
+        writer.note_dropped()
     with suppress(OSError, ValueError):
-        for path in _dropped:
-            print(f"varve: {_explain([path])}", file=sys.stderr)
+        while _unnamed:
+            print(f"varve: {_explain([_unnamed.pop(0)])}", file=sys.stderr)
     return bool(_dropped)
 
 
@@ -140,7 +149,6 @@ def _report_at_exit() -> None:
     _exiting.set()
     if not _name_losses():
         return
-    _dropped.clear()
     try:
         import ctypes
 
