@@ -111,6 +111,7 @@ func (s *stranger) requests() []peerRequest {
 	group, replica, from := s.ns.Id, s.ns.Replicas[0], uint64(9<<40|1<<24|1)
 	heartbeat := &consensuspb.Message{Group: group, From: from, To: replica, Type: 8, Term: 1, Probe: &consensuspb.Probe{Nonce: 1}}
 	snapshot := &consensuspb.SnapshotHeader{Format: 1, Group: group, From: from, Applied: &consensuspb.Applied{Replica: replica, Index: 1}}
+	note := &consensuspb.Note{Group: group, Term: 2, LastTerm: 2, LastIndex: 3, Starts: []*consensuspb.Start{{Node: 9, Incarnation: 1, Number: 5}}}
 	delta, doubt := s.m.Since(0).CloneVT(), &membershippb.Doubt{Node: 1, Incarnation: 1}
 	delta.Epoch++
 	newcomer := &clusterpb.Node{Name: "n2", Zone: "z", Address: "n2:1", DiskId: "d", Store: true}
@@ -140,10 +141,11 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindMeta + 8, message: &metapb.Request{}},
 		{kind: transport.KindMeta + 4, reach: governs, message: &metapb.Request{Group: group, Body: fuzztest.Encode(&metapb.Withdrawal{Replica: replica, Snapshot: "gone"})}},
 		{kind: transport.KindMeta + 5, message: &metapb.Motion{Group: group, Replica: replica, Index: 2, Query: fuzztest.Encode(describe), DueWork: 1}},
+		{kind: transport.KindConsensus + 2, reach: governs, message: &consensuspb.Notes{Notes: []*consensuspb.Note{note}}},
 	}...)
 }
 
-const peerRequests = 34
+const peerRequests = 35
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}

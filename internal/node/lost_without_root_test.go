@@ -17,6 +17,12 @@ func TestLostNamesTheFilesOfSilentStoresWhileTheRootIsDown(t *testing.T) {
 	w.add("m4", "m4", "meta", nil)
 	w.add("m5", "m5", "meta", nil)
 	w.until("the root has five voters", func(s client.Status) bool { return len(s.RootReplicas) == 5 && s.Health == "ok" })
+	// These are the notaries with which two of the namespace's voters go on.
+	spares := []string{"m6", "m7", "m8"}
+	for _, name := range spares {
+		w.add(name, name, "meta", nil)
+	}
+	(&outage{site: w.site, nodes: w.nodes}).awaitNotaries("m1", spares)
 	var ns client.Namespace
 	w.await("the namespace has three voters", func() bool { ns, _ = w.c.GetNamespace(ctx, "tiles"); return len(ns.Replicas) == 3 })
 	w.await("a listing finds that nothing is lost", func() bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
@@ -46,6 +47,13 @@ func TestTheRootGrowsToFiveSpreadsOverZonesAndLeavesNoReplicaBehind(t *testing.T
 
 func TestNodesAreMarkedDownEvenIfMostWatchersDieWithThemAndUpWhenTheyReturn(t *testing.T) {
 	s := newSite(t)
+	// With gateways alone beside them, the root's voters are their own notaries, and any three of them go on.
+	founded := 0
+	s.adjustFounded = func(config *node.Config) {
+		if founded++; founded > 5 {
+			config.Roles = []string{"gateway"}
+		}
+	}
 	nodes := s.found("abcdabcdab")
 	before := s.mapAt(nodes[0])
 	voters, _ := s.byRoot(nodes)

@@ -87,6 +87,7 @@ func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handl
 	registry.MustRegister(tableMetrics(figure)...)
 	registry.MustRegister(repairMetrics(current.Load)...)
 	registry.MustRegister(replicaMetrics(current)...)
+	registry.MustRegister(notaryMetrics(figure)...)
 	registry.MustRegister(witnessMetrics(current.Load)...)
 	registry.MustRegister(integrityMetrics(current.Load)...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8})

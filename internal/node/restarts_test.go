@@ -1,11 +1,9 @@
 package node_test
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
@@ -49,12 +47,34 @@ func (o *outage) commitUnseen(keeper, victim, laggard string, disks ...node.Conf
 	o.sever(func(a, _ string) bool { return a == keeper })
 }
 
-func TestAClusterThatStoppedCleanlyWaitsForANodeThatNeverReturnsUntilItIsRemoved(t *testing.T) {
+func TestAfterAPowerCutEveryGroupGoesOnWithoutANodeThatNeverReturns(t *testing.T) {
+	t.Parallel()
+	for _, zones := range []string{"abca", "abcab", "abcabcab"} {
+		t.Run(zones, func(t *testing.T) {
+			o := newOutage(t, zones)
+			o.commit(o.voters[0])
+			o.awaitRootCommit(o.voters[0], "earlier")
+			o.run(o.end(true, o.everyone()...)[1:]...)
+			o.commit(o.voters[1])
+			o.awaitRootCommit(o.voters[1], "later")
+		})
+	}
+}
+
+func (o *outage) awaitRootCommit(via, namespace string) {
+	o.t.Helper()
+	o.await("the root commits", func() bool {
+		_, err := o.client(o.nodes[via]).CreateNamespace(o.t.Context(), namespace, copiesOn(2))
+		return err == nil || client.Code(err) == client.Conflict
+	})
+}
+
+func TestWithoutNotariesAClusterThatStoppedWaitsForANodeThatNeverReturnsUntilItIsRemoved(t *testing.T) {
 	t.Parallel()
 	for _, zones := range []string{"abca", "abcab"} {
 		t.Run(zones, func(t *testing.T) {
 			o := newOutage(t, zones)
-			o.run(o.end(false, o.everyone()...)[1:]...)
+			o.run(jamNotaries(o.end(false, o.everyone()...))[1:]...)
 			o.expectWait("tiles")
 			c := o.client(o.nodes[o.voters[1]])
 			_, err := c.RemoveNode(t.Context(), o.voters[0], client.RemoveOptions{})
@@ -164,39 +184,66 @@ func TestAVoterThatJoinedAfterAnotherRunDoesNotGoOnWithAnImageFromBeforeIt(t *te
 	o.expectNoAnswer(fresh)
 }
 
+// Of the three nodes that are no voters, two have each note.
 func TestTwoImagesFromTheSameBackupOfAStoppedClusterLoseNoCommit(t *testing.T) {
-	o := newOutage(t, "abca")
-	keeper, victim, laggard, witness := o.voters[0], o.voters[1], o.voters[2], o.nonVoters()[0]
-	disks := o.end(false, o.everyone()...)
-	backup := []node.Config{copyOf(*diskOf(disks, victim)), copyOf(*diskOf(disks, witness)), *diskOf(disks, laggard)}
-	o.run(*diskOf(disks, keeper), *diskOf(disks, victim), *diskOf(disks, witness))
-	// If these three go on, the laggard cannot tell that the backup is old.
-	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
-	defer cancel()
-	for c := o.client(o.nodes[keeper]); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		if _, err := c.GetNamespace(ctx, "tiles"); err == nil {
-			o.commit(keeper)
-			break
-		}
-	}
-	o.end(false, victim, witness)
-	o.cutOff(keeper)
-	o.run(backup...)
-	o.expectNoAnswer(laggard)
+	o := newOutage(t, "abcabc")
+	o.expectNoAnswer(o.goBackToABackupOfAVoterAndANotary())
 }
 
-func TestWithAVoterAwayACleanRestartWaitsUntilItReturns(t *testing.T) {
+// The three nodes that answer hold just what they would if the keeper had never come back from the stop.
+func TestImagesOfAVoterAndOfItsGroupsOnlyNotaryLoseWhatOnlyASilentVoterHas(t *testing.T) {
+	o := newOutage(t, "abca")
+	via := o.goBackToABackupOfAVoterAndANotary()
+	o.head--
+	o.expectNamespace(o.nodes[via], "tiles")
+	if ns, err := o.client(o.nodes[via]).GetNamespace(t.Context(), "tiles"); err != nil || ns.Head != o.head {
+		t.Fatalf("the backup has version %d, and the group %d: %v", o.head, ns.Head, err)
+	}
+}
+
+// goBackToABackupOfAVoterAndANotary returns the voter that was away for the last commit. The only one that has it is cut off.
+func (o *outage) goBackToABackupOfAVoterAndANotary() (laggard string) {
+	keeper, victim, laggard, notary := o.voters[0], o.voters[1], o.voters[2], o.nonVoters()[0]
+	disks := o.end(false, o.everyone()...)
+	backup := []node.Config{copyOf(*diskOf(disks, victim)), copyOf(*diskOf(disks, notary)), *diskOf(disks, laggard)}
+	o.run(slices.DeleteFunc(disks, func(disk node.Config) bool { return disk.Name == laggard })...)
+	o.commit(keeper)
+	o.end(false, victim, notary)
+	o.cutOff(keeper)
+	o.run(backup...)
+	return laggard
+}
+
+func TestWithAVoterAwayAnotherRestartsAndTheGroupGoesOn(t *testing.T) {
 	o := newOutage(t, "abcab")
 	away := o.end(true, o.voters[0])[0]
 	o.commit(o.voters[1])
 	o.run(o.stopSeen(o.voters[1]))
-	o.expectWait("tiles")
-	o.run(away)
 	o.commit(o.voters[1])
+	o.run(away)
+	o.commit(o.voters[0])
 }
 
 func TestAStoreIsCheckedAfterACleanRestartToo(t *testing.T) {
 	o := newOutage(t, "abc")
 	o.run(o.stopSeen("n3"))
 	o.await("the namespaces are told to check it", func() bool { return o.mapAt(o.nodes["n1"]).NodeNamed("n3").GetCrashes() > 0 })
+}
+
+func TestOkToStopRefusesAVoterTogetherWithItsGroupsNotaries(t *testing.T) {
+	o := newOutage(t, "abcab")
+	o.awaitNotaries("n1", o.nonVoters())
+	objects := func(names ...string) bool {
+		var reasons []string
+		o.await("it answers", func() bool {
+			answer, err := o.client(o.nodes[o.voters[1]]).OkToStop(t.Context(), names...)
+			reasons = answer.Reasons
+			return err == nil
+		})
+		return slices.ContainsFunc(reasons, func(why string) bool { return strings.Contains(why, "notaries") && strings.Contains(why, "tiles") })
+	}
+	o.await("a voter and both notaries are too many", func() bool { return objects(append(o.nonVoters(), o.voters[0])...) })
+	if objects(o.nonVoters()[0], o.voters[0]) {
+		t.Error("one notary of two is enough")
+	}
 }

@@ -10,9 +10,11 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
 
 // linkFromOutside lets a test speak to the nodes as one of them would.
@@ -25,6 +27,25 @@ func (o *outage) linkFromOutside(via string) (*transport.Net, *cluster.Cache) {
 	})
 	o.t.Cleanup(net.Close)
 	return net, maps
+}
+
+// awaitNotaries waits until the leader of the namespace has these among its notaries.
+func (o *outage) awaitNotaries(via string, names []string) {
+	net, maps := o.linkFromOutside(via)
+	o.await("the notaries are named", func() bool {
+		maps.Merge(o.greet(o.nodes[via], o.id).GetDelta())
+		m, tiles := maps.Map(), maps.Map().Namespace("tiles")
+		return slices.ContainsFunc(tiles.Replicas, func(voter uint64) bool {
+			answer := &fleetpb.Replicas{}
+			response, err := net.Call(o.t.Context(), consensus.ReplicaID(voter).Peer(), transport.Calls, transport.KindFleet, nil)
+			return err == nil && answer.UnmarshalVT(response) == nil && slices.ContainsFunc(answer.Replicas, func(r *fleetpb.Replica) bool {
+				return r.Group == tiles.Id && !slices.ContainsFunc(names, func(name string) bool {
+					node := m.NodeNamed(name)
+					return node == nil || !slices.Contains(r.Notaries, uint64(cluster.Replica(node, 0)))
+				})
+			})
+		})
+	})
 }
 
 func (o *outage) awaitRootWaitingFor(via, name string) {
@@ -54,7 +75,7 @@ func TestARemovalThatTheRootWouldRefuseIsRefusedBeforeItDoesWithoutTheNode(t *te
 	// A later entry has the first on every disk as committed.
 	_, err := o.client(o.nodes[via]).CreateNamespace(t.Context(), "later", copiesOn(2))
 	must(t, err)
-	disks = append(disks, o.end(false, append(o.nonVoters(), gone, via)...)...)
+	disks = jamNotaries(append(disks, o.end(false, append(o.nonVoters(), gone, via)...)...))
 	o.run(slices.DeleteFunc(slices.Clone(disks), func(disk node.Config) bool { return disk.Name == gone })...)
 	o.awaitRootWaitingFor(via, gone)
 	o.await("the gateway knows of the leave", func() bool { return o.mapAt(o.nodes[via]).NodeNamed(damaged).GetSettingAside() })

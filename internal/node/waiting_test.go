@@ -66,7 +66,27 @@ func newOutageWith(t *testing.T, zones string, downAfter time.Duration) *outage 
 			return strings.Contains(metrics, fmt.Sprintf("\nvarve_replicas %d\n", replicas))
 		})
 	}
+	// Only three nodes have none to spare.
+	for _, name := range o.voters[:min(len(zones)-3, 1)*len(o.voters)] {
+		o.await("its groups have notaries", func() bool {
+			_, metrics := o.request("GET", o.nodes[name], "/metrics")
+			return strings.Contains(metrics, "\nvarve_replicas_without_notaries 0\n")
+		})
+	}
 	return o
+}
+
+// jamNotaries has the disks of stopped nodes take no notes, so that a silent voter is waited for.
+func jamNotaries(disks []node.Config) []node.Config {
+	for _, disk := range disks {
+		disk.FS.(*disktest.FS).SetHook(func(op disktest.Op, path string) error {
+			if strings.Contains(path, "/notes-") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	return disks
 }
 
 func (o *outage) run(configs ...node.Config) {
@@ -266,7 +286,7 @@ func TestTheRootNeedsNoOperatorToDoWithoutTwoDisksOfFive(t *testing.T) {
 // The first removal fails, since the root waits for another node too. Its node then turns out to be alive.
 func TestARemovalThatFailedDoesNotLetTheRootDoWithoutANodeThatHasComeBack(t *testing.T) {
 	o := newOutage(t, "abcab")
-	disks := o.end(true, o.everyone()...)
+	disks := jamNotaries(o.end(true, o.everyone()...))
 	back, gone := disks[0], *diskOf(disks, o.nonVoters()[0])
 	o.run(slices.DeleteFunc(disks, func(disk node.Config) bool { return disk.Name == back.Name || disk.Name == gone.Name })...)
 	o.awaitNamedWait("tiles")

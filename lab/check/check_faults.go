@@ -43,7 +43,7 @@ func (c *checker) outages() (outages []Fault) {
 	for _, fault := range c.record.Faults {
 		if c.record.Untold && fault.Replicas == nil {
 			unplaced = append(unplaced, fault)
-		} else if fault.From < fault.Until && fault.Silences(fault.replicasOf(c.History)) {
+		} else if fault.From < fault.Until && fault.TakesMajority(fault.replicasOf(c.History)) {
 			outages = append(outages, fault)
 		}
 	}

@@ -128,13 +128,8 @@ func doctoredHealings() map[string]doctoredRecovery {
 
 func doctoredStops() map[string]doctoredRecovery {
 	return map[string]doctoredRecovery{
-		"a group does not wait after a stop of all": {needsMajority, func(r *recovery) {
-			r.answerDuring(Fault{Nodes: []string{"n1"}, Awaited: "n1", AllStopped: true})
-		}},
-		"a voter that is late is not named": {namesTheWait, func(r *recovery) {
-			r.record.Faults[0].Awaited, r.record.Faults[0].AllStopped = "n2", true
-		}},
-		"two old disks answer": {needsMajority, func(r *recovery) { r.answerDuring(Fault{Nodes: []string{"n1", "n2", "n3"}, Beyond: true}) }},
+		"a voter that is late is not named": {namesTheWait, func(r *recovery) { r.record.Faults[0].Awaited = "n2" }},
+		"two old disks answer":              {needsMajority, func(r *recovery) { r.answerDuring(Fault{Nodes: []string{"n1", "n2", "n3"}, Beyond: true}) }},
 	}
 }
 
@@ -155,7 +150,7 @@ func TestEveryDoctoredRecordOfHealingIsCaught(t *testing.T) {
 		"digests differ":                     {replicasAgree, func(r *recovery) { r.later.Metrics["n2"][MetricMismatches] = 1 }},
 		"status says that replicas differ":   {replicasAgree, func(r *recovery) { r.later.Status.Problems = []client.Problem{{Code: "REPLICAS_DIFFER"}} }},
 		"a moved group answers without most": {needsMajority, func(r *recovery) { r.answerDuring(Fault{Nodes: []string{"n3", "n4"}, Replicas: r.whole.Groups}) }},
-		"a crashed voter does not wait":      {needsMajority, func(r *recovery) { r.answerDuring(Fault{Nodes: []string{"n1"}, Awaited: "n1", Crashed: "n2"}) }},
+		"a crashed voter does not wait":      {needsMajority, func(r *recovery) { r.answerDuring(Fault{Nodes: []string{"n1", "n3"}, Awaited: "n1", Crashed: "n2"}) }},
 	}
 	maps.Copy(cases, doctoredHealings())
 	maps.Copy(cases, doctoredStops())

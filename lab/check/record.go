@@ -113,9 +113,10 @@ type Fault struct {
 	ErasedBytes int64 `json:",omitempty"`
 	// Replicas are the namespaces' as the nodes went, in runs where they move. Without them, an Untold run goes by the Seats.
 	Replicas map[string][]string `json:",omitempty"`
-	// Crashed was started again, after a kill or a stop, while Awaited was out, so it has no vote in the groups that they share (rule 8).
+	// Crashed was started again, after a kill or a stop, while the others were out. A group that has no majority with it
+	// waits for Awaited among them (rule 8).
 	Crashed, Awaited string `json:",omitempty"`
-	// AllStopped says that the whole cluster had stopped cleanly, so that every group of Awaited has to wait for it.
+	// AllStopped says that the whole cluster had stopped cleanly.
 	AllStopped bool `json:",omitempty"`
 	// Beyond says that more was lost than is covered, after the read-back. Nothing has to heal then.
 	Beyond bool `json:",omitempty"`
@@ -325,16 +326,6 @@ func (f Fault) TakesMajority(replicas []string) bool {
 
 // WithCrashed counts the node that crashed as out too.
 func (f Fault) WithCrashed() Fault { return Fault{Nodes: append(slices.Clone(f.Nodes), f.Crashed)} }
-
-// Silences reports whether a group has no majority that may vote while the fault lasts.
-func (f Fault) Silences(replicas []string) bool {
-	return f.TakesMajority(replicas) || f.HoldsAll(replicas) || slices.Contains(replicas, f.Awaited) && f.WithCrashed().TakesMajority(replicas)
-}
-
-// HoldsAll reports whether all of a group's replicas stay in recovery while the fault lasts.
-func (f Fault) HoldsAll(replicas []string) bool {
-	return f.AllStopped && slices.Contains(replicas, f.Awaited)
-}
 
 // replicasOf returns where the namespace's replicas were during the fault.
 func (f Fault) replicasOf(h *History) []string {

@@ -35,7 +35,7 @@ type Harm struct {
 	Drained time.Duration `json:",omitempty"`
 	// Replaced is a disk that the cluster must find to be gone, and Rotten a shard that was corrupted and that no one reads.
 	Replaced, Rotten Holder
-	// Waits says that a group has to wait for the node that is gone, until it is removed.
+	// Waits says that a group has to wait for a node, until it returns or is removed.
 	Waits bool `json:",omitempty"`
 }
 

@@ -14,6 +14,7 @@ type entry struct {
 func (e entry) probes() bool {
 	return slices.Contains([]string{
 		"restart-one", "restart-majority", "power-one", "power-majority", "pause", "pause-followers", "isolate", "partition", "forgetful-voter",
+		"restart-all-but-one", "restart-beside-the-dead",
 	}, e.name)
 }
 
@@ -24,6 +25,8 @@ func catalogue(traits Traits) []entry {
 		{"restart-several", "restarts", 2, restartSeveral},
 		{"restart-majority", "restarts", 2, restartMajority},
 		{"restart-all", "restarts", 2, restartAll},
+		{"restart-all-but-one", "restarts", 3, restartAllButOne},
+		{"restart-beside-the-dead", "restarts", 2, restartBesideTheDead},
 		{"restart-in-turn", "restarts", 1, restartInTurn},
 		{"storm", "restarts", 2, storm},
 

@@ -60,6 +60,41 @@ func (s *scene) restartAll(how ending) {
 	s.upInAnyOrder(nodes)
 }
 
+// restartAllButOne leaves a voter dead, after another may have fallen behind. Every group must go on without it.
+func restartAllButOne(s *scene) {
+	nodes, order := s.claimAll(), s.shuffled(s.voters)
+	dead := pick(s.dice, s.voters[:min(1, len(s.voters))], order[:min(1, len(order))])
+	heal := func() {}
+	if behind := without(order, s.voters[:min(1, len(s.voters))]...); len(behind) > 1 && s.oneIn(2) {
+		heal = s.split(behind[:1], without(s.voters, behind[0]), rig.Link{Refused: true})
+		s.sleep(s.blink())
+	}
+	s.acknowledge()
+	s.down(s.crash(), nodes...)
+	heal()
+	s.sleep(s.blink())
+	s.upInAnyOrder(without(nodes, dead...))
+	s.holdCarryingOn(s.markedDown(), dead...)
+}
+
+// restartBesideTheDead restarts one voter while another is dead or paused, which must hold no group up for long.
+func restartBesideTheDead(s *scene) {
+	nodes := s.claim(2, s.shuffled(s.voters))
+	if len(nodes) < 2 {
+		return
+	}
+	if s.oneIn(3) {
+		s.freeze(nodes[0])
+	} else {
+		s.down(s.crash(), nodes[0])
+	}
+	s.sleep(pick(s.dice, s.blink, s.election, s.markedDown)())
+	s.acknowledge()
+	s.down(s.anyEnding(), nodes[1])
+	s.up(nodes[1])
+	s.holdCarryingOn(s.markedDown(), nodes[0])
+}
+
 func (s *scene) claimAll() []string {
 	all := s.where(present)
 	return s.claim(len(all), all)

@@ -29,6 +29,7 @@ func catalogue() []mutant {
 		readWithoutReadIndex(), // 7
 		logAcksBeforeSync(),    // 8
 		voteFromOldDisk(),      // 8
+		passOverUnasked(),      // 8
 		forgetOutcome(),        // 9
 		neighboursResult(),     // 9
 	}
@@ -149,6 +150,13 @@ func logAcksBeforeSync() mutant {
 func voteFromOldDisk() mutant {
 	return mutant{"vote-from-an-old-disk", lostCommit(), []edit{
 		{"internal/node/node.go", "!n.newborn && !n.resumed", "false"},
+	}}
+}
+
+// passOverUnasked has a restarted voter do without a silent one after a time-out, with no word from the notaries.
+func passOverUnasked() mutant {
+	return mutant{"pass-over-on-a-time-out", lostCommit(), []edit{
+		{"internal/metadata/consensus/passover.go", "return r.askNotaries(sets) && !r.newestOfThoseWhoAnswer().before(q.noted.last)", "return true"},
 	}}
 }
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"text/tabwriter"
 
 	"golang.org/x/sync/errgroup"
@@ -53,8 +54,12 @@ func (s *search) buildAndRun(ctx context.Context, pattern string) error {
 			s.hunts, programs = append(s.hunts, &hunt{mutant: m}), append(programs, m)
 		}
 	}
-	if len(s.hunts) == 0 || s.atOnce < 1 {
+	staged := slices.DeleteFunc(clauses(), func(c clause) bool { return !picked.MatchString(c.name) })
+	if len(s.hunts)+len(staged) == 0 || s.atOnce < 1 {
 		return errors.New("-run must pick a mutant, and -jobs must be at least 1")
+	}
+	if err := s.stage(ctx, staged); err != nil || len(s.hunts) == 0 {
+		return err
 	}
 	built, err := os.MkdirTemp("", "varve-mutants")
 	if err != nil {
@@ -73,6 +78,21 @@ func (s *search) buildAndRun(ctx context.Context, pattern string) error {
 		return result, err
 	}
 	return s.run(ctx)
+}
+
+// stage runs each clause's test.
+func (s *search) stage(ctx context.Context, clauses []clause) error {
+	s.staged = make([]stagedClause, len(clauses))
+	tests, ctx := errgroup.WithContext(ctx)
+	tests.SetLimit(buildsAtOnce)
+	for i, c := range clauses {
+		tests.Go(func() (err error) {
+			s.staged[i].clause = c
+			s.staged[i].wasCaught, err = c.caught(ctx, s.dir)
+			return err
+		})
+	}
+	return tests.Wait()
 }
 
 // build returns the programs' paths by their names.
@@ -119,8 +139,17 @@ func (s *search) print(output io.Writer) (survivors int) {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\n", h.name, seed, promise, h.tried, len(h.catches), h.otherwise)
 	}
+	for _, c := range s.staged {
+		verdict := c.test
+		if !c.wasCaught {
+			verdict = "SURVIVED"
+			survivors++
+		}
+		fmt.Fprintf(table, "%s\t-\t%s\n", c.name, verdict)
+	}
+	all := len(s.hunts) + len(s.staged)
 	_ = table.Flush() // The exit code still says how it went.
 	fmt.Fprintf(output, "%d of %d mutants caught. To replay: make simulate FIRST=<seed> SEEDS=1 OVERLAY=%s\n",
-		len(s.hunts)-survivors, len(s.hunts), filepath.Join(s.dir, "<mutant>", "overlay.json"))
+		all-survivors, all, filepath.Join(s.dir, "<mutant>", "overlay.json"))
 	return survivors
 }

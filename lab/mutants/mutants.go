@@ -2,7 +2,8 @@
 // over Varve's source for one build of the simulation, and the search for a seed that catches each.
 //
 // It promises that no source and no shipped program holds any of them, and that a mutant counts as caught only if the
-// clients' record breaks a promise that fits the bug, on a seed that the true code passes.
+// clients' record breaks a promise that fits the bug, on a seed that the true code passes. The clauses of
+// clauses.go are caught by a named test instead.
 package mutants
 
 import (

@@ -46,6 +46,18 @@ func TestEveryMutantStillAppliesAndCompiles(t *testing.T) {
 	}
 }
 
+func TestEveryClauseStillAppliesAndHasItsTest(t *testing.T) {
+	tests, err := exec.CommandContext(t.Context(), "go", "test", "-list", ".", "../../"+consensusFolder).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range clauses() {
+		if _, err := c.apply("../.."); err != nil || !slices.Contains(strings.Fields(string(tests)), c.test) {
+			t.Errorf("%s is out of date, or %s is gone: %v", c.name, c.test, err)
+		}
+	}
+}
+
 func TestAnEditNeedsItsTextExactlyOnce(t *testing.T) {
 	for find, applies := range map[string]bool{"package mutants\n": true, "no such text": false, "func ": false} {
 		if _, err := (mutant{edits: []edit{{"search.go", find, "§"}}}).apply("."); (err == nil) != applies {

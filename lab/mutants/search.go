@@ -48,6 +48,8 @@ type search struct {
 	simulate func(ctx context.Context, program string, seed uint64) (simulation.Result, error)
 	tell     func(format string, args ...any)
 
+	staged []stagedClause
+
 	mu    sync.Mutex
 	hunts []*hunt
 	// controls run the true code on a seed once, however many mutants that catches.

@@ -23,11 +23,9 @@ SHOWS_TOO = {
 REVOKED_WITHIN = 10
 # Under these every gateway that runs can reach the root, but for an election.
 CONNECTED = {"kill_one", "drain", "destroy", "flip_bits", "hot", "stalled_uploads"}
-WAITS_FOR_A_VOTER = "a group with a connected majority goes on, though one voter is away and another has restarted"
 RESTARTED_ALONE = "a snapshot reads at the one replica that is left, though that has restarted"
 # Open bugs of the README by their exact symptoms, each with its name and the fault that must show it. They excuse nothing else.
 KNOWN_BUGS = {
-    ("P36", WAITS_FOR_A_VOTER): ("away-and-restarted", "away_and_restarted"),
     ("P37", RESTARTED_ALONE): ("restarted-in-an-outage", "restarted_in_an_outage"),
 }
 

@@ -12,7 +12,6 @@ from signal import SIGTERM
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob
 from faults import HEAL_WITHIN, fault, stop
-from judge import WAITS_FOR_A_VOTER
 from load import Client, Job, put
 from model import KIB, MIB, content
 from rare import RareFault, rot
@@ -181,20 +180,21 @@ class LossFault(RareFault):
 
     @fault
     def away_and_restarted(self):
+        """The group must go on. It then has to wait while a second voter is away too, and the last has restarted."""
         away, restarted, left = self.rng.sample(self.group, 3)
         away.stop()
-        allowed = (self.admin.rpc("OkToStop", names=[restarted.name])[1] or {}).get("ok", False)
         restarted.stop(SIGTERM)
         restarted.start()
-        since = now()
-        if "ok" in {code for code, _ in self.must_refuse([left, restarted])["probes"]}:
-            return "the group went on"
+        self.run.carry_on("P96", [left], [self.ns])
+        allowed = (self.admin.rpc("OkToStop", names=[restarted.name])[1] or {}).get("ok", False)
+        restarted.stop()
+        left.stop(SIGTERM)
+        left.start()
+        if "ok" in {code for code, _ in self.must_refuse([left])["probes"]}:
+            return "the first voter had been replaced"
         self.run.observe("P96", "ok-to-stop refuses what makes a group wait", allowed, [False], f"{away} {restarted}")
-        self.await_problem("P96", "a group that waits names the voter", left, ["GROUP_WAITING"], self.ns, away.name)
-        client = Client(self.run, self.ns, left, 20)
-        any((call := client.list())["code"] == "ok" for _ in tries(since + 30 - now()))
-        self.run.observe("P36", WAITS_FOR_A_VOTER if call["code"] == "unavailable" else "a group that waits refuses as unavailable", call["code"], ["ok"], call)
-        away.start()
+        self.await_problem("P96", "a group that waits names the voter", left, ["GROUP_WAITING"], self.ns, restarted.name)
+        restarted.start()
         self.run.carry_on("P96", [left], [self.ns])
 
     # Starts and stops

@@ -761,7 +761,9 @@ type Notes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Notes []*Note                `protobuf:"bytes,1,rep,name=notes,proto3" json:"notes,omitempty"`
 	// Only in the file: the latest that it knows.
-	Starts        []*Start `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
+	Starts []*Start `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
+	// If set, the receiver only passes them on to this notary, which the sender cannot reach.
+	PassTo        uint64 `protobuf:"fixed64,3,opt,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +810,13 @@ func (x *Notes) GetStarts() []*Start {
 		return x.Starts
 	}
 	return nil
+}
+
+func (x *Notes) GetPassTo() uint64 {
+	if x != nil {
+		return x.PassTo
+	}
+	return 0
 }
 
 // Members are the voters as of a committed entry.
@@ -1719,10 +1728,11 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12.\n" +
-	"\x06starts\x18\x05 \x03(\v2\x16.varve.consensus.StartR\x06starts\"d\n" +
+	"\x06starts\x18\x05 \x03(\v2\x16.varve.consensus.StartR\x06starts\"}\n" +
 	"\x05Notes\x12+\n" +
 	"\x05notes\x18\x01 \x03(\v2\x15.varve.consensus.NoteR\x05notes\x12.\n" +
-	"\x06starts\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x06starts\"o\n" +
+	"\x06starts\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x06starts\x12\x17\n" +
+	"\apass_to\x18\x03 \x01(\x06R\x06passTo\"o\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +

@@ -261,6 +261,7 @@ func (m *Notes) CloneVT() *Notes {
 		return (*Notes)(nil)
 	}
 	r := new(Notes)
+	r.PassTo = m.PassTo
 	if rhs := m.Notes; rhs != nil {
 		tmpContainer := make([]*Note, len(rhs))
 		for k, v := range rhs {
@@ -1303,6 +1304,12 @@ func (m *Notes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassTo != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PassTo))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Starts) > 0 {
 		for iNdEx := len(m.Starts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Starts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2344,6 +2351,9 @@ func (m *Notes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PassTo != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4472,6 +4482,16 @@ func (m *Notes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassTo", wireType)
+			}
+			m.PassTo = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PassTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -254,7 +254,7 @@ func TestAWholeClusterComesBackAsItWasAfterAKillOrAStop(t *testing.T) {
 	}
 }
 
-func TestAClusterThatStoppedCleanlyWaitsForAVoterThatNeverReturnsUntilItIsRemoved(t *testing.T) {
+func TestAClusterThatStoppedCleanlyGoesOnWithoutAVoterThatNeverReturns(t *testing.T) {
 	s := newDiskScene(t)
 	replicas := s.replicas()
 	root := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas
@@ -264,32 +264,28 @@ func TestAClusterThatStoppedCleanlyWaitsForAVoterThatNeverReturnsUntilItIsRemove
 	}
 	s.Stop(s.Names()...)
 	s.Restart(s.Names(gone)...)
-	s.expectRefusing(s.Names(gone)[0])
-	s.awaitWaiting("tiles for " + gone)
-	s.awaitWaiting("may be older than it looks")
-	s.Varve("node", "rm", gone).OK(t)
 	s.expectServing()
 	s.awaitStatus("to have a root again", func(status client.Status) bool { return status.RootLeader != "" })
 }
 
-func TestWithAVoterAwayARestartWaitsUntilItReturnsOrIsRemoved(t *testing.T) {
+func TestWithAVoterAwayAnotherRestartsAndWithTwoAwayTheLastWaits(t *testing.T) {
 	s := newDiskScene(t)
 	replicas := s.replicas()
-	away, restarted := replicas[0], replicas[1]
-	waitAfter := func(end func(...string)) {
-		s.Kill(away)
-		end(restarted)
-		s.Restart(restarted)
-		s.expectRefusing(replicas[1:]...)
-		s.awaitWaiting("tiles for " + away)
+	s.Kill(replicas[0])
+	for _, end := range []func(...string){s.Stop, s.Kill} {
+		end(replicas[1])
+		s.Restart(replicas[1])
+		s.expectServing()
 	}
-	waitAfter(s.Stop)
-	s.Restart(away)
-	s.expectServing()
 
-	s.replicas()
-	waitAfter(s.Kill)
-	s.Varve("node", "rm", away).OK(t)
+	s.Restart(replicas[0])
+	replicas = s.replicas()
+	s.Kill(replicas...)
+	s.Restart(replicas[2])
+	s.expectRefusing(replicas[2])
+	s.awaitWaiting("`varve node rm " + replicas[0] + "`")
+	s.awaitWaiting("may be older than it looks")
+	s.Restart(replicas[1])
 	s.expectServing()
 }
 
@@ -302,14 +298,19 @@ func (s *diskScene) awaitWaiting(words string) {
 	})
 }
 
+// Of seven nodes, the two that are no voters of the root are its notaries.
 func TestARootThatWaitsForAVoterTakesTheOperatorsWordThatItIsGone(t *testing.T) {
 	s := newDiskScene(t)
-	s.replicas()
-	away := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas[0]
+	replicas := s.replicas()
+	root := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas
+	notary := s.Names(root...)[0]
+	// The namespace must keep its majority.
+	away := root[slices.IndexFunc(root, func(name string) bool { return !slices.Contains(replicas, name) })]
 	s.Kill(s.Names()...)
-	s.Restart(s.Names(away)...)
+	s.Restart(s.Names(away, notary)...)
 	s.awaitWaiting("(root) for " + away)
 	s.Varve("node", "rm", away).OK(t)
+	s.Restart(notary)
 	s.expectServing()
 	s.awaitStatus("to be healthy without it", func(status client.Status) bool { return status.Health == "ok" && status.NodesUp == 6 })
 }

@@ -62,17 +62,15 @@ func (h *healingRun) destroyALeader() {
 	})
 }
 
-// crashBesideADeadVoter brings about the one wait that needs an operator: the voter that crashed may have an old disk.
+// crashBesideADeadVoter needs no operator: the notaries show that the disk of the voter that crashed is not old.
 func (h *healingRun) crashBesideADeadVoter() {
 	nodes := h.shuffled(h.leaderFirst(h.trio()))[:2]
 	dead, crashed := nodes[0], nodes[1]
-	h.harm(check.Fault{Kind: "destroy a voter, crash another, and remove the first", Nodes: nodes, Harm: &check.Harm{Gone: nodes[:1], Waits: true}}, func(fault *check.Fault) {
+	h.harm(check.Fault{Kind: "destroy a voter, and crash another", Nodes: nodes[:1], Crashed: crashed, Harm: &check.Harm{Gone: nodes[:1]}}, func(fault *check.Fault) {
 		h.cluster.Kill(nodes...)
 		h.cluster.Wipe(dead)
 		h.cluster.Restart(crashed)
 		h.hold(fault, shortOutage)
-		h.holdUntilNamed(fault, dead)
-		h.remove(dead)
 	})
 }
 

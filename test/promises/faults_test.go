@@ -173,21 +173,18 @@ func (r *run) probe(fault check.Fault) {
 		// With no majority, the best place to get a wrong answer is a replica that is left.
 		left := slices.IndexFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.Nodes, node) })
 		doors, expect := []check.Door{r.patient}, check.ExpectSuccess
-		if fault.Silences(rec.Replicas) {
+		if fault.TakesMajority(rec.Replicas) {
 			doors, expect = []check.Door{hasty}, check.ExpectRefusal
 			if left >= 0 {
 				doors = append(doors, r.Direct(rec.Replicas[left]))
 			}
-		} else if fault.WithCrashed().TakesMajority(rec.Replicas) {
-			// The voter that crashed waits for a wiped one until the root has admitted that, and the root may itself
-			// be waiting for the paused one. Once that is back the group must go on, with no operator.
-			doors, expect = []check.Door{hasty}, ""
 		}
 		var probes sync.WaitGroup
 		probes.Go(func() { rec.Probe(ctx, expect, doors...) })
 		// A replica that has crashed and still waits may not answer, not even for a snapshot.
 		reader, readable := check.Door(r.patient), check.ExpectSuccess
-		if fault.HoldsAll(rec.Replicas) || !slices.ContainsFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.WithCrashed().Nodes, node) }) {
+		if fault.AllStopped && fault.TakesMajority(rec.Replicas) ||
+			!slices.ContainsFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.WithCrashed().Nodes, node) }) {
 			reader, readable = hasty, check.ExpectRefusal
 		}
 		for path, striped := range map[string]bool{"d0/f0": rec.Protection == "erasure", "d0/f1": rec.Protection != "replicated"} {

@@ -38,7 +38,10 @@ func TestPromisesHoldWhileNodesStopCleanly(t *testing.T) {
 	defer stopWatching()
 	time.Sleep(calm)
 	var old relapse
-	for _, fault := range []func(){h.stopAllAndWipe, h.restartBesideAnAbsentVoter, h.stopAllAndRemove, func() { old = h.stopAllAndReturnLate() }} {
+	for _, fault := range []func(){
+		h.stopAllAndWipe, h.restartBesideAnAbsentVoter, func() { h.leaveTwoVotersAway(false) }, func() { h.leaveTwoVotersAway(true) },
+		h.stopAllAndRemove, func() { old = h.stopAllAndReturnLate() },
+	} {
 		// After a fault that did not heal, another would go beyond what is promised.
 		if !t.Failed() {
 			h.addKeepsake()
@@ -61,7 +64,7 @@ func TestPromisesHoldWhileNodesStopCleanly(t *testing.T) {
 
 // stopFloors asks only for what the run's steps bring about for certain, or many times over.
 func stopFloors() check.Floors {
-	return check.Floors{"versions": 100, "fresh reads": 100, "faults": 5, "faults healed": 4, "waits named": 3, "probes for refusal": 24}
+	return check.Floors{"versions": 100, "fresh reads": 100, "faults": 7, "faults healed": 6, "waits named": 2, "probes for refusal": 24}
 }
 
 // syncClocks keeps the IDs of single attempts from drifting into the future, since logged time stands still while a group waits.
@@ -74,21 +77,41 @@ func (h *healingRun) syncClocks() {
 	}
 }
 
-// restartBesideAnAbsentVoter has a group wait for the voter that is away, since the other may have an old disk.
+// restartBesideAnAbsentVoter must hold no group up, since the notaries show that the disk is not old.
 func (h *healingRun) restartBesideAnAbsentVoter() {
 	nodes := h.shuffled(h.leaderFirst(h.trio()))
 	absent, restarted := nodes[0], nodes[1]
-	planned := check.Fault{
-		Kind: "stop and start " + restarted + " beside a voter that is away", Nodes: nodes[:1], Crashed: restarted, Awaited: absent, Harm: &check.Harm{Waits: true},
-	}
-	h.harm(planned, func(fault *check.Fault) {
+	h.harm(check.Fault{Kind: "stop and start " + restarted + " beside a voter that is away", Nodes: nodes[:1], Crashed: restarted}, func(fault *check.Fault) {
 		h.cluster.Kill(absent)
 		h.probe(check.Fault{Nodes: fault.Nodes})
 		h.cluster.Stop(restarted)
 		h.cluster.Restart(restarted)
 		h.hold(fault, oldDiskOutage)
-		h.holdUntilNamed(fault, absent)
 		h.cluster.Restart(absent)
+	})
+}
+
+// leaveTwoVotersAway has a group wait, since no notaries stand in for a majority. Its last voter restarts, or all nodes do.
+func (h *healingRun) leaveTwoVotersAway(all bool) {
+	nodes := h.shuffled(h.leaderFirst(h.trio()))
+	absent, restarted := nodes[:2], nodes[2]
+	planned := check.Fault{
+		Kind: "stop and start " + restarted + " beside two voters that are away", Nodes: absent, Crashed: restarted, Awaited: absent[0], Harm: &check.Harm{Waits: true},
+	}
+	if all {
+		planned.Kind, planned.AllStopped = "stop all, and start two voters late", true
+	}
+	h.harm(planned, func(fault *check.Fault) {
+		if all {
+			h.stopAll(func() {}, absent...)
+		} else {
+			h.cluster.Kill(absent...)
+			h.cluster.Stop(restarted)
+			h.cluster.Restart(restarted)
+		}
+		h.hold(fault, oldDiskOutage)
+		h.holdUntilNamed(fault, absent[0])
+		h.cluster.Restart(absent...)
 	})
 }
 
@@ -110,11 +133,10 @@ func (h *healingRun) stopAllAndWipe() {
 
 func (h *healingRun) stopAllAndRemove() {
 	gone := h.shuffled(h.leaderFirst(h.trio()))[:1]
-	planned := check.Fault{Kind: "stop all, and remove a voter that stays away", Nodes: gone, Awaited: gone[0], AllStopped: true, Harm: &check.Harm{Gone: gone, Waits: true}}
+	planned := check.Fault{Kind: "stop all, and remove a voter that stays away", Nodes: gone, AllStopped: true, Harm: &check.Harm{Gone: gone}}
 	h.harm(planned, func(fault *check.Fault) {
 		h.stopAll(func() { h.cluster.Wipe(gone...) }, gone...)
 		h.hold(fault, oldDiskOutage)
-		h.holdUntilNamed(fault, gone[0])
 		h.remove(gone[0])
 	})
 }
@@ -124,13 +146,12 @@ func (h *healingRun) stopAllAndReturnLate() relapse {
 	old := relapse{rec: h.trio()}
 	old.voters = h.shuffled(h.leaderFirst(old.rec))
 	late := old.voters[2]
-	planned := check.Fault{Kind: "stop all, and start a voter late", Nodes: []string{late}, Awaited: late, AllStopped: true, Harm: &check.Harm{Waits: true}}
+	planned := check.Fault{Kind: "stop all, and start a voter late", Nodes: []string{late}, AllStopped: true}
 	h.harm(planned, func(fault *check.Fault) {
 		h.stopAll(func() {
 			old.images = []harness.Image{h.cluster.TakeImage(old.voters[0]), h.cluster.TakeImage(old.voters[1])}
 		}, late)
 		h.hold(fault, oldDiskOutage)
-		h.holdUntilNamed(fault, late)
 		h.cluster.Restart(late)
 	})
 	return old

@@ -61,6 +61,7 @@ func replicasOf(host *consensus.Host) *fleetpb.Replicas {
 		replica := &fleetpb.Replica{Group: group, Id: uint64(status.Self), Term: status.Term}
 		if status.Leader == status.Self {
 			replica.Voters, replica.CaughtUp = numbers(status.Voters), numbers(status.CaughtUp)
+			replica.Notaries = numbers(status.Notaries)
 		}
 		replicas.Replicas = append(replicas.Replicas, replica)
 	}
@@ -128,6 +129,16 @@ func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool
 			slices.Contains(leader.GetVoters(), replica.Id) && slices.Contains(leader.GetCaughtUp(), replica.Id)
 	})
 	return 2*working > len(leader.GetVoters())
+}
+
+// keepsNotaries reports whether a group would have every voter, or else enough notaries to do without some.
+func (t turnout) keepsNotaries(group uint64, leaves func(node uint32) bool) bool {
+	leader := t.leader(group)
+	lacks := func(voter uint64) bool {
+		return leaves(peerOf(voter).Node) || !slices.Contains(leader.GetCaughtUp(), voter)
+	}
+	staying := countFunc(leader.GetNotaries(), func(notary uint64) bool { return !leaves(peerOf(notary).Node) })
+	return !slices.ContainsFunc(leader.GetVoters(), lacks) || staying >= consensus.NotariesToNote(len(leader.GetNotaries()))
 }
 
 // crampedBy reports whether a stop would cost a group its room. One that takes none of its running voters changes nothing.

@@ -202,7 +202,7 @@ func (r report) addWaits(waits []rollback.Wait) {
 	slices.Sort(commands)
 	if len(culprits) > 0 {
 		r.add(healthError, "GROUP_WAITING", reasons{
-			naming("a disk that has restarted may be older than it looks, so these wait for a voter to return", slices.Compact(culprits)),
+			naming("a disk may be older than it looks, and no notaries can answer for the voters that are away, so these wait for one to return", slices.Compact(culprits)),
 			naming("start the node again, on an empty disk if its own is lost, or say that it is gone for good", slices.Compact(commands)),
 		}.String())
 	}

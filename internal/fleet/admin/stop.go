@@ -64,12 +64,14 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	away := func(node uint32) bool { return stopping[node] || silent(node) }
 
 	var why reasons
-	var stalled, cramped []string
+	var stalled, cramped, unnoted []string
 	for _, g := range groups(m) {
 		works := t.keepsMajority(g.id, away)
 		stalled, cramped = appendIf(!works, stalled, g.name), appendIf(works && t.crampedBy(g.id, stopping), cramped, g.name)
+		unnoted = appendIf(works && !t.keepsNotaries(g.id, away), unnoted, g.name)
 	}
 	why.addIfAny("groups would lack a majority of voters that keep pace and are not in recovery", stalled)
+	why.addIfAny("groups would lack both a voter and most of the notaries that stand in for it", unnoted)
 	why.addIfAny("groups would refuse writes, since they would depend on voters whose disks are full or nearly so", cramped)
 	if !slices.ContainsFunc(m.Members(), func(node *clusterpb.Node) bool { return node.Gateway && !away(node.Id) }) {
 		why = append(why, "no gateway would be left")

@@ -5,7 +5,7 @@
 //   - That is an alarm and no proof, since the counter lags by a second. So every start has the node's store checked
 //     (shards.go), and puts its replicas in recovery.
 //   - A replica in recovery waits for the other voters, but for those that are known to have lost their disks
-//     (directory.go, operator.go).
+//     (directory.go, operator.go), and for a minority that its group's notaries can answer for (notaries.go).
 //
 // It promises that a disk which has kept all that it synced is never found behind.
 package rollback
@@ -65,6 +65,7 @@ type Witness struct {
 	run     uint64
 	started time.Time
 	wake    chan struct{}
+	leads   chan struct{}
 	// startReported says that the root has been told of this start.
 	startReported atomic.Bool
 
@@ -93,6 +94,8 @@ type Witness struct {
 	doneWithout []transport.Peer
 	// forced says, of each that an operator has given up, whether the last such word came with --force.
 	forced map[transport.Peer]bool
+	// unnamed are groups whose notaries are due for a look.
+	unnamed map[uint64]bool
 }
 
 // Open reads the ledger, and answers other nodes from then on. It fails with a membership.RolledBack if the disk is
@@ -101,6 +104,7 @@ func Open(config Config) (*Witness, error) {
 	w := &Witness{
 		Config: config, self: config.Net.Self(), run: rand.Uint64(), started: time.Now(), wake: make(chan struct{}, 1),
 		watchers: map[transport.Peer]*watcher{}, cleared: config.Newborn, forced: map[transport.Peer]bool{},
+		leads: make(chan struct{}, 1), unnamed: map[uint64]bool{},
 	}
 	if err := w.load(); err != nil {
 		return nil, err
@@ -134,6 +138,10 @@ func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.S
 	group.Go(func() error { w.findVacated(ctx); return nil })
 	group.Go(func() error { w.compareRoots(ctx); return nil })
 	group.Go(func() error { w.finishRemovals(ctx); return nil })
+	group.Go(func() error { w.serveAsNotary(ctx); return nil })
+	if host != nil {
+		group.Go(func() error { w.nameNotaries(ctx, host); return nil })
+	}
 	return group.Wait()
 }
 

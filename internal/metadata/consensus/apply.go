@@ -104,6 +104,7 @@ type outcome struct {
 	entries   []*raftpb.Entry
 	results   []any                // one for each entry
 	changes   []*raftpb.ConfChange // those that took effect
+	named     bool                 // an entry has named notaries
 	rows      *consensuspb.Applied
 	responses []*raftpb.Message
 	// rest has the entries that the batch had no room for, or is nil.
@@ -167,17 +168,22 @@ func (r *replica) applyBatch(o *outcome) error {
 	o.rows = &consensuspb.Applied{
 		Replica: uint64(r.id), Index: last.GetIndex(), Term: last.GetTerm(), Voters: r.rows.Voters, Learners: r.rows.Learners,
 	}
-	o.rows.Departed = r.rows.Departed
+	o.rows.Departed, o.rows.Notaries = r.rows.Departed, r.rows.Notaries
 	o.results = make([]any, len(o.entries))
 	for i, e := range o.entries {
 		if err := batch.Err(); err != nil {
 			return err
 		}
-		if kind := e.GetType(); kind != raftpb.EntryNormal && kind != entryCheckpoint {
+		switch kind := e.GetType(); {
+		case kind == entryNaming:
+			notaries, err := readNaming(e.GetData())
+			o.rows.Notaries, o.named = notaries, true
+			batch.Fail(err)
+		case kind != raftpb.EntryNormal && kind != entryCheckpoint:
 			result, err := o.changeMembers(e)
 			o.results[i] = result
 			batch.Fail(err)
-		} else if len(e.GetData()) > 0 {
+		case len(e.GetData()) > 0:
 			began := time.Now()
 			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
 			r.headway.note(e.GetIndex(), time.Since(began))
@@ -198,6 +204,7 @@ func (r *replica) applyBatch(o *outcome) error {
 
 // finishBatch is the loop's part in applying.
 func (r *replica) finishBatch(o *outcome) {
+	term := r.seen.Term
 	r.seen = o.rows
 	r.lag.applied(o.rows.Index)
 	r.applies.end(r.host.loop.ticks, len(o.responses)) // Each of Raft's requests has one response.
@@ -205,11 +212,15 @@ func (r *replica) finishBatch(o *outcome) {
 		r.raft.ApplyConfChange(change)
 		if change.GetType() == raftpb.ConfChangeRemoveNode {
 			r.forget(ReplicaID(change.GetNodeId()))
+			r.voidPromise(ReplicaID(change.GetNodeId()))
 			r.compareIfDisputed()
 		}
 	}
-	if len(o.changes) > 0 {
+	if len(o.changes) > 0 || o.named {
 		r.publishMembers()
+	}
+	if r.leads() && (len(o.changes) > 0 || o.named || r.seen.Term != term) {
+		r.host.config.Directory.Leads(r.group)
 	}
 	r.deliver(o.responses)
 	r.settle(o.entries, o.results)

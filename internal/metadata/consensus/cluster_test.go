@@ -77,6 +77,7 @@ func (d *directory) LostDisk(_ uint64, id ReplicaID) bool { return d.lost[id.Pee
 func (d *directory) Checked() bool                        { return !d.unchecked.Load() }
 func (d *directory) Current() (bool, []transport.Peer)    { return true, nil }
 func (d *directory) DoneWithout(transport.Peer)           {}
+func (d *directory) Leads(uint64)                         {}
 
 func (d *directory) Voters(uint64) []ReplicaID {
 	if voters := d.voters.Load(); voters != nil {

@@ -130,6 +130,7 @@ type Status struct {
 	Term, Applied    uint64
 	Commit           uint64 // no peer has been told of a higher one
 	Voters, Learners []ReplicaID
+	Notaries         []ReplicaID // nodes, as IDs of generation 0
 	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
 	Fed              uint64      // on the leader: it rises for as long as a learner is catching up
 	Idle             bool
@@ -143,7 +144,8 @@ type Status struct {
 	// Recovering says that the replica takes no part in its group yet.
 	Recovering bool
 	// WaitingFor names those whose answers would end its recovery; or after that, while the group has no
-	// leader, the one with a newer log than this replica's, below which it will not vote.
+	// leader, the one with a newer log than this replica's, below which it will not vote. On a leader or
+	// candidate whose notaries do not answer, it names the voters without whom nothing can be decided.
 	WaitingFor []ReplicaID
 	Stopped    error // why the replica does not run, or nil
 }

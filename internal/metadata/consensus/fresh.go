@@ -72,8 +72,13 @@ func (r *replica) askReadIndex() {
 	}
 }
 
+// isAsked reports whether any read still waits for that round.
+func (rs *reads) isAsked(state raft.ReadState) bool {
+	return len(rs.asked) > 0 && binary.LittleEndian.Uint64(state.RequestCtx) == rs.round
+}
+
 func (rs *reads) confirm(state raft.ReadState, applied uint64) {
-	if binary.LittleEndian.Uint64(state.RequestCtx) != rs.round {
+	if !rs.isAsked(state) {
 		return
 	}
 	for _, rd := range rs.asked {

@@ -44,6 +44,7 @@ type Host struct {
 	inFlight  load
 	received  load // batches from peers that wait for the loop
 	sent      atomic.Uint64
+	notesSent atomic.Uint64
 	receiving chan struct{} // a slot for each snapshot on its way in
 	sendPacer pacer
 	reclaim   chan struct{}
@@ -272,6 +273,9 @@ func (h *Host) Status(group uint64) (Status, bool) {
 	}
 	r.statusMu.Lock()
 	status := r.status
+	if len(status.WaitingFor) == 0 {
+		status.WaitingFor = r.backing.awaited
+	}
 	r.statusMu.Unlock()
 	status.Applied, status.Fed = r.applied.Load(), r.fed.Load()
 	status.Disputed, status.InDoubt = r.digests.saved.Load(), r.digests.disputed.Load()

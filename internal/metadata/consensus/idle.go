@@ -171,6 +171,7 @@ func (r *replica) tick(now time.Time) {
 	if r.tickStanding(); r.barred.Load() {
 		return
 	}
+	r.tickBacking()
 	if r.leads() {
 		r.tickLeader()
 	} else {

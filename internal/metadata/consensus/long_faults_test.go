@@ -24,7 +24,9 @@ func TestAReadErrorThatOutlastsThePatienceBesideAnUnseenRollbackLosesCommits(t *
 	s.restart(1, true)
 	s.staysLeaderless(1, 2)
 	unreadable.Despair() // As its node does after two minutes.
-	knownbug.Expect(t, "long-read-error", s.applied(s.leader(1)) == imaged, "the group goes on without the commits that the unreadable log holds")
+	if applied := s.applied(s.leader(1)); applied != imaged {
+		t.Fatalf("the group goes on with %d commands, and the image has %d", applied, imaged)
+	}
 }
 
 // A file system that copies on write needs room even to overwrite.

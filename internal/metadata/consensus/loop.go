@@ -63,10 +63,14 @@ type loop struct {
 
 	appends, noRoom wait
 	catchUp         catchUp
+
+	late     late
+	desks    map[way]*desk
+	notesDue bool
 }
 
 func newLoop(h *Host) loop {
-	return loop{host: h, awake: map[*replica]struct{}{}, peers: map[transport.Peer]*peer{}}
+	return loop{host: h, awake: map[*replica]struct{}{}, peers: map[transport.Peer]*peer{}, desks: map[way]*desk{}}
 }
 
 func (l *loop) run() {

@@ -1,10 +1,8 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -35,17 +33,13 @@ func TestAnEmptiedDiskBesideAnImageFromBeforeAMoveLosesCommits(t *testing.T) {
 }
 
 // Node 2 has forgotten nothing, but would hold the same if it had gone back to an image, and node 3 alone had later commits.
-func TestAGroupWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts(t *testing.T) {
+func TestAGroupWithNoNotariesWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts(t *testing.T) {
 	s := newStage(t, 3, Config{}, 1, 2, 3)
 	s.stop(3)
 	s.stop(2)
 	s.restart(2, true)
-	s.eventually("node 1 has answered", func() bool {
-		status := s.status(2, 1)
-		return !status.Recovering || slices.Equal(status.WaitingFor, []ReplicaID{id(3)})
-	})
-	s.passTicks(2, 6*electionTicks)
-	knownbug.Expect(t, "away-and-restarted", slices.Equal(s.status(2, 1).WaitingFor, []ReplicaID{id(3)}), "two sound voters of three wait for the third")
+	s.staysInRecovery(2)
+	s.awaitWaitingFor(2, 1, id(3))
 	s.restart(3, true)
 	s.verify(1, 1, 2, 3)
 }
@@ -60,5 +54,7 @@ func (s *stage) expectLossBackTo(imaged uint64, image *disktest.FS) {
 	s.nodes[3].knows.lost[1].Store(true)
 	s.rollBack(2, image, true)
 	s.restart(3, true)
-	knownbug.Expect(s.t, "emptied-beside-rolled-back", s.applied(s.leader(1)) == imaged, "a group whose majority is one emptied disk and one unseen image goes on without their commits")
+	if applied := s.applied(s.leader(1)); applied != imaged {
+		s.t.Fatalf("the group goes on with %d commands, and the image has %d", applied, imaged)
+	}
 }

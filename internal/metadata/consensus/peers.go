@@ -11,6 +11,7 @@ import (
 const (
 	kindBatch = transport.KindConsensus + iota
 	kindSnapshot
+	kindNotes
 )
 
 const (
@@ -37,6 +38,7 @@ type peer struct {
 	held          bool // its messages have waited a turn
 	controlBytes  int  // of entries, in this tick
 	suspect       bool
+	start         uint64                // of the batch that is being heard
 	awaitedBy     map[*replica]struct{} // leaders that went idle without it
 }
 
@@ -103,6 +105,9 @@ func (r *replica) send(m *raftpb.Message) {
 	}
 	if len(m.GetEntries()) > 0 {
 		out.Entries = wireEntries(m.GetEntries())
+	}
+	if m.GetType() == raftpb.MsgHeartbeat {
+		out.Context = r.echoFor(out.Context)
 	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		out.TroubleTicks, out.LagTicks, out.Full = r.recentTrouble(), r.reportedLag(), r.host.DiskFull()
@@ -180,6 +185,7 @@ func (l *loop) flush() {
 		l.post(p, transport.Calls, &p.bulk)
 	}
 	l.unsent = held
+	l.flushNotes()
 }
 
 // post does not care whether the batch is dropped: the next heartbeat finds out what is missing.
@@ -219,6 +225,7 @@ func (l *loop) hear(from transport.Peer, batch *consensuspb.Batch) {
 		return
 	}
 	h, p := l.host, l.peer(from)
+	p.start = batch.Start
 	if batch.Ping && h.stopped() == nil {
 		h.config.Net.Send(from, transport.Control, kindBatch, h.newBatch(nil))
 	}
@@ -272,13 +279,17 @@ func (r *replica) hear(m *consensuspb.Message) {
 			r.rouse()
 		}
 		r.resetIfForgetful(m)
-		r.stepResponse(raftMessage(m))
+		if response := raftMessage(m); !r.withholds(response, r.host.loop.peer(from.Peer()).start) {
+			r.stepResponse(response)
+		}
 	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:
 		r.rouse()
 		if r.quietTicks = 0; kind == raftpb.MsgPreVote && r.keepsTurn(m) {
 			return
 		}
-		r.step(raftMessage(m))
+		if vote := raftMessage(m); !r.withholds(vote, r.host.loop.peer(from.Peer()).start) {
+			r.step(vote)
+		}
 		r.hearCommit(m)
 	}
 }

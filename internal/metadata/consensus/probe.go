@@ -34,6 +34,7 @@ type inquiry struct {
 	doubted bool                    // it is a lone voter that waits for its directory
 
 	askAt, pauseTicks uint64
+	passing
 }
 
 // summary is what a complete round has told.
@@ -47,7 +48,7 @@ type summary struct {
 func newInquiry() *inquiry {
 	return &inquiry{
 		nonce: rand.Uint64(), asked: map[ReplicaID]uint64{}, answers: map[ReplicaID]*consensuspb.Answer{},
-		noLog: map[ReplicaID]bool{}, givenUp: map[transport.Peer]bool{},
+		noLog: map[ReplicaID]bool{}, givenUp: map[transport.Peer]bool{}, passing: passing{heardAt: map[ReplicaID]uint64{}},
 	}
 }
 
@@ -69,6 +70,9 @@ func (r *replica) probe(to ReplicaID, plea bool) {
 	}
 	if q.pauseTicks == 0 {
 		q.restart(l.ticks)
+	}
+	if _, known := q.heardAt[to]; !known {
+		q.heardAt[to] = l.ticks
 	}
 	q.asked[to] = l.ticks
 	probe := &consensuspb.Probe{Nonce: q.nonce + q.round, Plea: plea, Members: r.members()}
@@ -141,14 +145,14 @@ func (r *replica) hearAnswer(from ReplicaID, a *consensuspb.Answer) {
 		r.endRecovery(a.Term, position{a.LastTerm, a.LastIndex})
 	case !a.Vouches && asked && a.Nonce == q.nonce+q.round:
 		if q.noLog[from] = a.NoLog; !a.NoLog {
-			q.answers[from] = a
+			q.answers[from], q.heardAt[from] = a, r.host.loop.ticks
 		}
 		r.learnMembers(a.Members)
 		r.review()
 	}
 }
 
-// review closes the round if all have answered. If the same voters answered the round before, that ends recovery,
+// review closes the round if all have answered, or may be passed over. If the same voters answered the round before, that ends recovery,
 // or sets the floor anew. So a voter is passed over only if it was known to be lost before the second round began.
 func (r *replica) review() {
 	q, witnesses := r.inquiry, r.witnesses()
@@ -160,6 +164,10 @@ func (r *replica) review() {
 		if q.answers[id] == nil {
 			missing = append(missing, id)
 		}
+	}
+	asked := witnesses
+	if len(missing) > 0 && r.mayPassOver(missing) {
+		witnesses, missing = slices.DeleteFunc(slices.Clone(asked), func(id ReplicaID) bool { return q.answers[id] == nil }), nil
 	}
 	if q.doubted = false; len(missing) == 0 && r.inRecovery() {
 		missing, q.doubted = r.doubters()
@@ -181,8 +189,8 @@ func (r *replica) review() {
 	if second.newest.before(first.newest) {
 		second.newest, second.holder = first.newest, first.holder
 	}
-	if r.ownUp(witnesses); r.inRecovery() {
-		r.endRecovery(max(first.term, second.term), second.newest)
+	if r.ownUp(asked); r.inRecovery() {
+		r.endRecovery(max(first.term, second.term, q.noted.term), second.newest)
 	} else if r.floor = second.newest; r.belowFloor() && r.silentTicks >= electionTicks {
 		r.publishStanding([]ReplicaID{second.holder})
 	}
@@ -207,6 +215,7 @@ func (r *replica) ownUp(witnesses []ReplicaID) {
 	for _, peer := range passed {
 		if q.givenUp[peer] && peer != r.id.Peer() {
 			directory.DoneWithout(peer)
+			r.backing.giveUp(peer) // Its notaries may be what it lacks.
 		}
 	}
 }
@@ -257,7 +266,7 @@ func (r *replica) hearProbe(m *consensuspb.Message) {
 	r.learnMembers(probe.Members)
 	answer := r.answer(from, &consensuspb.Answer{
 		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last,
-		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(),
+		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(), Removals: r.removals(), Namings: r.namingsToWire(),
 	})
 	r.lend(m, answer)
 	r.host.loop.enqueue(answer, nil)

@@ -17,6 +17,7 @@ import (
 // group the replica is simply down. It asks the others how they stand (probe.go), and recovery ends when
 //
 //   - every other voter has answered twice, so that whoever holds one of its promises has; or
+//   - a majority has, and the group's notaries answer for the rest (passover.go); or
 //   - a leader vouches that it has committed a new entry without it, which makes those promises moot.
 //
 // It then takes the highest term that it was told, with the vote of that term spent, and the newest log
@@ -40,6 +41,8 @@ type Directory interface {
 	Current() (current bool, silent []transport.Peer)
 	// DoneWithout hears that a replica has gone on without a peer, on nothing but the word of GiveUp.
 	DoneWithout(peer transport.Peer)
+	// Leads hears that a replica has begun to lead, or leads other members or notaries than before.
+	Leads(group uint64)
 }
 
 // noDirectory is that of a host whose owner knows nothing.
@@ -52,14 +55,19 @@ func (noDirectory) LostDisk(uint64, ReplicaID) bool   { return false }
 func (noDirectory) Checked() bool                     { return true }
 func (noDirectory) Current() (bool, []transport.Peer) { return true, nil }
 func (noDirectory) DoneWithout(transport.Peer)        {}
+func (noDirectory) Leads(uint64)                      {}
 
 // GiveUp takes an operator's word that a peer is gone and has stopped, for a group that may be waiting for it.
 // The word serves that one wait, and is void as soon as the peer is heard from. The Directory is told if it is used.
 func (h *Host) GiveUp(group uint64, gone transport.Peer) {
 	h.inbox.post(func() {
-		if r := h.replica(group); r != nil && r.inquiry != nil && len(r.inquiry.givenUp) < maxAsked {
+		r := h.replica(group)
+		if r != nil && r.inquiry != nil && len(r.inquiry.givenUp) < maxAsked {
 			r.inquiry.givenUp[gone] = true
 			r.do(r.askAgain)
+		}
+		if r != nil && r.backing.waitedTicks > 0 {
+			r.backing.giveUp(gone)
 		}
 	})
 }
@@ -157,6 +165,7 @@ func (r *replica) screen(m *consensuspb.Message) bool {
 	if r.inquiry != nil {
 		delete(r.inquiry.givenUp, ReplicaID(m.From).Peer())
 	}
+	r.backing.givenUp = slices.DeleteFunc(r.backing.givenUp, func(gone transport.Peer) bool { return gone == ReplicaID(m.From).Peer() })
 	if m.Answer != nil {
 		r.borrow(m)
 		r.hearAnswer(ReplicaID(m.From), m.Answer)

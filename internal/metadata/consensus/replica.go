@@ -79,7 +79,8 @@ type replica struct {
 	uncommitted uncommitted
 	health
 	standing
-	roster roster
+	roster  roster
+	backing backing
 }
 
 func newReplica(h *Host, group uint64) *replica {
@@ -232,6 +233,8 @@ func (r *replica) stop(reason error) {
 // advance hands on all that Raft has produced. It waits for none of it.
 func (r *replica) advance() {
 	r.drain()
+	r.back()
+	r.drain()
 	r.propose()
 	r.askReadIndex()
 	r.drain()
@@ -265,19 +268,22 @@ func (r *replica) drain() {
 			}
 		}
 		for _, state := range ready.ReadStates {
-			r.reads.confirm(state, r.seen.Index)
+			r.holdRead(state)
 		}
 	}
 }
 
 // observe keeps the replica's copy of Raft's state current.
 func (r *replica) observe(ready *raft.Ready) {
-	led, term := r.leads(), r.term
+	led, role, term := r.leads(), r.role, r.term
 	if ready.SoftState != nil {
 		r.role, r.leader = ready.RaftState, ReplicaID(ready.Lead)
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.term, r.commit = ready.GetTerm(), ready.GetCommit()
+	}
+	if r.role != role || r.term != term {
+		r.forgetPledges(r.last)
 	}
 	if n := len(ready.Entries); n > 0 {
 		r.last, r.lastTerm = ready.Entries[n-1].GetIndex(), ready.Entries[n-1].GetTerm()
@@ -304,6 +310,15 @@ func (r *replica) observe(ready *raft.Ready) {
 }
 
 func (r *replica) leads() bool { return r.role == raft.StateLeader }
+
+// stepDown makes it a follower. Only a later term makes Raft do so.
+func (r *replica) stepDown() {
+	if s := r.raft.BasicStatus(); s.RaftState != raft.StateFollower {
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(standIn)), To: new(uint64(r.id)), Term: new(s.GetTerm() + 1)})
+		_ = r.raft.ForgetLeader() // It cannot fail.
+	}
+	r.drain()
+}
 
 func (r *replica) steppedDown() {
 	r.reads.failUnconfirmed(r.notLeader())
@@ -356,10 +371,12 @@ func (r *replica) deliverFrom(start uint64, responses []*raftpb.Message) {
 
 func (r *replica) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {
-		if m.GetTo() == uint64(r.id) {
-			r.step(m)
-		} else if m.GetTo() != standIn {
+		switch to := m.GetTo(); {
+		case to == standIn:
+		case to != uint64(r.id):
 			r.send(m)
+		case !r.withholds(m, r.start):
+			r.step(m)
 		}
 	}
 }
@@ -378,6 +395,7 @@ func (r *replica) publishMembers() {
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.Voters, r.status.Learners = replicaIDs(r.seen.Voters), replicaIDs(r.seen.Learners)
+	r.status.Notaries = replicaIDs(r.seen.Notaries)
 }
 
 func replicaIDs(numbers []uint64) []ReplicaID {

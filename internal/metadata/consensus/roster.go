@@ -9,13 +9,14 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// maxChangeBytes is the most that a change of members takes, so larger entries need not be read to find them.
-const maxChangeBytes = 16
+// maxChangeBytes is the most that a change of members or notaries takes, so larger entries need not be read to find them.
+const maxChangeBytes = 4 + 8*MaxNotaries
 
 // roster is what a replica knows of its group's members beyond its rows. Recovery needs it to say who
 // "every other voter" is, when the rows may be old, and others may have applied a change that this one has not.
 type roster struct {
 	changes []change             // in the log, in order; some at the head may be applied by now
+	namings []naming             // likewise
 	told    *consensuspb.Members // the newest that came with a probe or an answer
 }
 
@@ -52,6 +53,13 @@ func (r *replica) noteChanges(entries []*raftpb.Entry) {
 		}
 	}
 	r.roster.changes = changes
+	r.noteNamings(entries)
+}
+
+// changing reports whether the log has a change of members or notaries that is not applied.
+func (r *replica) changing() bool {
+	changes := r.roster.changes
+	return len(r.unappliedNamings()) > 0 || len(changes) > 0 && changes[len(changes)-1].index > r.seen.Index
 }
 
 // committing reports whether such a change is committed, but not yet applied.
@@ -71,9 +79,15 @@ func (r *replica) shuns(id uint64) bool {
 	return id == r.seen.Departed || id == r.roster.told.GetDeparted() || r.committing(raftpb.ConfChangeRemoveNode, id)
 }
 
-func (r *replica) promotions() (byIndex map[uint64]uint64) {
+func (r *replica) promotions() map[uint64]uint64 { return r.unappliedChanges(raftpb.ConfChangeAddNode) }
+
+func (r *replica) removals() map[uint64]uint64 {
+	return r.unappliedChanges(raftpb.ConfChangeRemoveNode)
+}
+
+func (r *replica) unappliedChanges(kind raftpb.ConfChangeType) (byIndex map[uint64]uint64) {
 	for _, c := range r.roster.changes {
-		if c.kind == raftpb.ConfChangeAddNode && c.index > r.seen.Index {
+		if c.kind == kind && c.index > r.seen.Index {
 			if byIndex == nil {
 				byIndex = map[uint64]uint64{}
 			}
@@ -88,7 +102,7 @@ func (r *replica) members() *consensuspb.Members {
 	if r.roster.told.GetIndex() > r.seen.Index {
 		return r.roster.told
 	}
-	return &consensuspb.Members{Index: r.seen.Index, Voters: r.seen.Voters, Departed: r.seen.Departed}
+	return &consensuspb.Members{Index: r.seen.Index, Voters: r.seen.Voters, Departed: r.seen.Departed, Notaries: r.seen.Notaries}
 }
 
 func (r *replica) learnMembers(m *consensuspb.Members) {
@@ -146,7 +160,7 @@ func (r *replica) left(id ReplicaID) bool {
 
 func (r *replica) voters() []ReplicaID { return slices.DeleteFunc(r.possibleVoters(), r.left) }
 
-// witnesses are those who must answer. A lone voter asks its learners, since it may have promoted them
+// witnesses are those who must answer, unless they are passed over. A lone voter asks its learners, since it may have promoted them
 // with nobody else to remember it.
 //
 // Those that are known to have lost their disks are left out, if they are a minority. Whatever only they and this

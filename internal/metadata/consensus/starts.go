@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -43,8 +42,7 @@ type starts struct {
 	changed chan struct{}
 
 	saving   sync.Mutex
-	saves    uint64 // the number of the newest record
-	reserved bool   // both files are known to outlast a loss of power
+	file     twin
 	failing  bool
 	unread   bool        // a host that runs no replica could not read them, and so saves none over them
 	handedOn atomic.Bool // they are saved for the last time
@@ -131,6 +129,10 @@ func peerOf(start *consensuspb.Start) transport.Peer {
 	return transport.Peer{Node: start.GetNode(), Incarnation: start.GetIncarnation()}
 }
 
+func startToWire(peer transport.Peer, number uint64) *consensuspb.Start {
+	return &consensuspb.Start{Node: peer.Node, Incarnation: peer.Incarnation, Number: number}
+}
+
 // startsOf returns what the host knows of the starts of a group's members.
 func (h *Host) startsOf(rows *consensuspb.Applied) (known []*consensuspb.Start) {
 	for _, id := range slices.Concat(rows.Voters, rows.Learners) {
@@ -140,7 +142,7 @@ func (h *Host) startsOf(rows *consensuspb.Applied) (known []*consensuspb.Start) 
 			start = h.starts.own.Load()
 		}
 		if start > firstStart {
-			known = append(known, &consensuspb.Start{Node: peer.Node, Incarnation: peer.Incarnation, Number: start})
+			known = append(known, startToWire(peer, start))
 		}
 	}
 	return known
@@ -155,10 +157,14 @@ func (h *Host) learnStarts(known []*consensuspb.Start) {
 	}
 }
 
-// tellsStarts reports whether an append may vouch for a replica, or give one the vote.
+// tellsStarts reports whether an append may vouch for a replica, give one the vote, or name notaries.
+//
+// So must all that is said during a change. A start may have passed over the leader before this replica had the entry, and
+// then the former notaries know of it but not the new. Among more than three voters the next leader may not know either.
 func (r *replica) tellsStarts(m *raftpb.Message) bool {
-	return len(m.GetEntries()) > 0 && (len(r.pleas) > 0 ||
-		slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }))
+	changes := func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange || e.GetType() == entryNaming }
+	return len(m.GetEntries()) > 0 && (len(r.pleas) > 0 || slices.ContainsFunc(m.GetEntries(), changes)) ||
+		r.notarised() && (r.changing() || len(r.seen.Voters) > 3)
 }
 
 // overtake makes this the latest start. Nothing that the replicas said before may go out under the new number.
@@ -197,11 +203,7 @@ func (r *replica) recoverIfOvertaken() {
 	if !r.overtaken() {
 		return
 	}
-	if s := r.raft.BasicStatus(); s.RaftState != raft.StateFollower {
-		// Only a later term makes Raft step down.
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(standIn)), To: new(uint64(r.id)), Term: new(s.GetTerm() + 1)})
-	}
-	r.drain()
+	r.stepDown()
 	r.start, r.served = r.host.starts.own.Load(), false
 	r.wake()
 	r.beginRecovery()

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
@@ -122,7 +121,9 @@ func TestTwoCopiesOfALoneVoterAreTwoGroups(t *testing.T) {
 	s.commit(1, 3, 0)
 	acknowledged := s.applied(1)
 	wake()
-	knownbug.Expect(t, "09", s.applied(s.leader(1)) == acknowledged-3, "the paused process of a lone voter serves fresh reads without its copy's commits")
+	if applied := s.applied(s.leader(1)); applied != acknowledged-3 {
+		t.Fatalf("the paused process serves %d commands, and its copy had %d", applied, acknowledged)
+	}
 }
 
 // If the voters crashed before they had saved the copy's number, they would hear the original again.

@@ -22,7 +22,7 @@ func (h *Host) Vouch(group uint64, matters func(command []byte) bool) (voters []
 	voters, entries := r.unapplied()
 	for _, e := range entries {
 		switch kind := e.GetType(); {
-		case kind == entryCheckpoint:
+		case kind == entryCheckpoint, kind == entryNaming:
 		case kind != raftpb.EntryNormal, len(e.GetData()) > 0 && matters(e.GetData()):
 			return nil
 		}

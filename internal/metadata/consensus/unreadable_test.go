@@ -111,7 +111,7 @@ func TestABadSectorInTheRecordOfStartsDoesNotFailEveryStart(t *testing.T) {
 	config.Net, config.MustExist, config.Recovering = s.mesh.Restart(3, 1), true, true
 	config.FS = errorfs.Wrap(s.nodes[3].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch {
-		case op.Path != config.startsPath(0) || gone.Load():
+		case op.Path != config.Dir+startsSuffix+"-0" || gone.Load():
 		case op.Kind == errorfs.OpRemove:
 			gone.Store(true)
 		case op.Kind == errorfs.OpFileRead, op.Kind == errorfs.OpFileWriteAt:

@@ -1,0 +1,389 @@
+package consensus
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// What a bare majority has decided is lost if one of them comes back old while the rest are silent. So in a group that
+// has notaries, Raft hears a vote, an acknowledgement or the echo of a read only once it is backed:
+//
+//   - every voter has given the same, so that it stands whoever forgets it; or
+//   - a majority has, and the notaries have noted that, and know of no later start of any voter.
+//
+// A sound group takes the first way, at no cost in messages or syncs. A restarted voter can then learn from the notaries
+// all that a silent one could tell it (passover.go). model/notary.pml checks this.
+const (
+	// A voter is late after one to two of these parts of a tick. Only time depends on it.
+	latePerTick = 5
+	// unnotedTicks without the notaries' word are reported as a wait for the voters that are missing.
+	unnotedTicks = 4 * electionTicks
+)
+
+// extent is how far promises go: to an entry, and to a round of reads. A candidate's entry is 1, which stands for a vote.
+type extent struct{ index, read uint64 }
+
+func (e extent) covers(other extent) bool { return e.index >= other.index && e.read >= other.read }
+
+func (e extent) join(other extent) extent {
+	return extent{max(e.index, other.index), max(e.read, other.read)}
+}
+
+// promise is what one start of a member has given this leader or candidate.
+type promise struct {
+	extent
+	from    ReplicaID
+	start   uint64
+	stepped uint64 // Raft has heard it as far as this entry
+}
+
+type backing struct {
+	pledges
+	// waitedTicks have passed with a note out, in this term or earlier ones, since anything was backed.
+	waitedTicks int
+	givenUp     []transport.Peer // by an operator, for this wait
+	awaited     []ReplicaID
+	listed      bool // in loop.late
+}
+
+// pledges are for one role in one term.
+type pledges struct {
+	promises []promise
+	backed   extent
+	// due is what a majority had when the wait for the rest began, and overdue says that they are late.
+	due     extent
+	overdue bool
+	errand  *errand
+	noting  extent // of the last errand
+
+	// echo is what heartbeats carry for the round of reads with that number. heldRead is Raft's word on it.
+	echo     []byte
+	round    uint64
+	heldRead *raft.ReadState
+}
+
+// forgetPledges is for a new role or term. A leader's entries follow the one at `last`.
+func (r *replica) forgetPledges(last uint64) {
+	b := &r.backing
+	b.errand.drop()
+	if b.pledges = (pledges{}); r.leads() {
+		b.backed.index = last
+	}
+}
+
+// withholds takes a response, and reports whether Raft must not hear it yet.
+func (r *replica) withholds(m *raftpb.Message, start uint64) bool {
+	b, kind := &r.backing, m.GetType()
+	switch {
+	case m.GetTerm() != r.term || m.GetReject():
+		return false
+	case kind == raftpb.MsgHeartbeatResp && r.leads() && len(b.echo) > 0 && bytes.Equal(m.GetContext(), b.echo):
+		r.promiseOf(ReplicaID(m.GetFrom()), start).read = b.round
+		return false
+	case kind == raftpb.MsgAppResp && r.leads():
+		return r.withholdsUpTo(m.GetIndex(), r.promiseOf(ReplicaID(m.GetFrom()), start))
+	case kind == raftpb.MsgVoteResp && r.role == raft.StateCandidate:
+		return r.withholdsUpTo(1, r.promiseOf(ReplicaID(m.GetFrom()), start))
+	}
+	return false
+}
+
+func (r *replica) withholdsUpTo(index uint64, p *promise) bool {
+	b := &r.backing
+	if p.index = max(p.index, index); !r.notarised() {
+		b.backed.index = max(b.backed.index, index)
+	}
+	if index <= b.backed.index {
+		p.stepped = max(p.stepped, index)
+	}
+	return index > b.backed.index
+}
+
+func (r *replica) promiseOf(id ReplicaID, start uint64) *promise {
+	b := &r.backing
+	i := slices.IndexFunc(b.promises, func(p promise) bool { return p.from == id })
+	if i < 0 {
+		i, b.promises = len(b.promises), append(b.promises, promise{})
+	}
+	if p := &b.promises[i]; p.from != id || p.start != start {
+		*p = promise{from: id, start: start}
+	}
+	return &b.promises[i]
+}
+
+func (r *replica) voidPromise(id ReplicaID) {
+	r.backing.promises = slices.DeleteFunc(r.backing.promises, func(p promise) bool { return p.from == id })
+}
+
+// echoFor returns the context of a heartbeat. Raft stops asking for an echo once a majority has given it.
+func (r *replica) echoFor(context []byte) []byte {
+	b := &r.backing
+	if len(context) == 0 && b.heldRead != nil {
+		return b.echo
+	}
+	if len(context) > 0 && !bytes.Equal(context, b.echo) {
+		b.echo, b.heldRead = context, nil
+		b.round++
+	}
+	return context
+}
+
+// holdRead takes Raft's word on a round of reads. It needs backing too: a voter's paused process may echo for a leader
+// that the voter's next start has passed over.
+func (r *replica) holdRead(state raft.ReadState) {
+	if !r.notarised() || len(r.seen.Voters) == 1 {
+		r.reads.confirm(state, r.seen.Index)
+	} else if r.reads.isAsked(state) {
+		r.backing.heldRead = &state
+	}
+}
+
+// back lets Raft hear what has become backed, and turns to the notaries for what has not.
+func (r *replica) back() {
+	b := &r.backing
+	if len(b.promises) == 0 || r.overtaken() {
+		return
+	}
+	b.promises = slices.DeleteFunc(b.promises, func(p promise) bool {
+		return p.from != r.id && (p.start < r.host.starts.of(p.from.Peer()) || len(b.promises) > maxAsked)
+	})
+	all, most := r.countPromises(nil)
+	if !r.notarised() {
+		all = extent{r.last, b.round}
+	}
+	if !b.backed.covers(all) {
+		r.progress(all)
+	}
+	if b.waitedTicks >= unnotedTicks {
+		r.backWithoutTheGone(most)
+	}
+	r.releaseBacked()
+	if b.heldRead == nil {
+		most.read = 0
+	}
+	if b.errand != nil && (b.backed.covers(b.noting) || b.backed.covers(most)) {
+		b.errand.drop()
+		b.errand = nil
+	}
+	if b.backed.covers(b.due) {
+		b.due, b.overdue = most, false
+	}
+	switch {
+	case b.backed.covers(most) || b.errand != nil:
+	case b.overdue || all.index < b.noting.index || r.lacksSuspect(most):
+		r.sendNote(most)
+	default:
+		r.host.loop.awaitLate(r)
+	}
+}
+
+func (r *replica) progress(to extent) {
+	b := &r.backing
+	b.backed = b.backed.join(to)
+	r.endWait()
+}
+
+// promised returns what a voter has given. This replica's reads need no echo from itself.
+func (r *replica) promised(id ReplicaID) (e extent) {
+	for i := range r.backing.promises {
+		if p := &r.backing.promises[i]; p.from == id {
+			e = p.extent
+		}
+	}
+	if id == r.id {
+		e.read = r.backing.round
+	}
+	return e
+}
+
+// countPromises returns what every voter has given, but for those that are excused, and what a majority has.
+func (r *replica) countPromises(excused func(ReplicaID) bool) (all, most extent) {
+	if len(r.seen.Voters) == 0 {
+		return all, most
+	}
+	var indexRoom, readRoom [8]uint64
+	indexes, reads := indexRoom[:0], readRoom[:0]
+	all = extent{math.MaxUint64, math.MaxUint64}
+	for _, id := range r.seen.Voters {
+		e := r.promised(ReplicaID(id))
+		if indexes, reads = append(indexes, e.index), append(reads, e.read); excused == nil || !excused(ReplicaID(id)) {
+			all = extent{min(all.index, e.index), min(all.read, e.read)}
+		}
+	}
+	slices.Sort(indexes)
+	slices.Sort(reads)
+	most = extent{indexes[(len(indexes)-1)/2], reads[(len(reads)-1)/2]}
+	return extent{min(all.index, most.index), min(all.read, most.read)}, most
+}
+
+func (r *replica) releaseBacked() {
+	b := &r.backing
+	for i := range b.promises {
+		p := &b.promises[i]
+		index := min(p.index, b.backed.index)
+		if index <= p.stepped {
+			continue
+		}
+		p.stepped = index
+		m := &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(p.from)), To: new(uint64(r.id)), Term: new(r.term)}
+		if r.leads() {
+			*m.Type, m.Index = raftpb.MsgAppResp, &index
+		}
+		r.stepResponse(m)
+	}
+	if b.heldRead != nil && b.backed.read >= b.round {
+		r.reads.confirm(*b.heldRead, r.seen.Index)
+		b.heldRead = nil
+	}
+}
+
+// missing returns the voters that have given less.
+func (r *replica) missing(wanted extent) []ReplicaID {
+	return slices.DeleteFunc(replicaIDs(r.seen.Voters), func(id ReplicaID) bool { return r.promised(id).covers(wanted) })
+}
+
+func (r *replica) lacksSuspect(wanted extent) bool {
+	return slices.ContainsFunc(r.seen.Voters, func(id uint64) bool {
+		return r.host.loop.peer(ReplicaID(id).Peer()).suspect && !r.promised(ReplicaID(id)).covers(wanted)
+	})
+}
+
+// sendNote names only an entry that a majority holds, or a voter that passes over this one could never reach it.
+// It names the start of every voter, since what one gives later is heard too, up to that entry.
+func (r *replica) sendNote(most extent) {
+	b, h := &r.backing, r.host
+	note := &consensuspb.Note{Term: r.term}
+	if r.leads() && most.index > b.backed.index {
+		note.LastTerm, note.LastIndex = r.term, most.index
+	}
+	for _, id := range r.seen.Voters {
+		peer, start := ReplicaID(id).Peer(), r.start
+		if ReplicaID(id) != r.id {
+			start = h.starts.of(peer)
+		}
+		// Its start may have been overtaken on another goroutine just now.
+		if i := slices.IndexFunc(b.promises, func(p promise) bool { return p.from == ReplicaID(id) }); i >= 0 {
+			start = b.promises[i].start
+		}
+		note.Starts = append(note.Starts, startToWire(peer, start))
+	}
+	b.noting = most
+	b.errand = r.newErrand(note, r.notarySets(), func(answer *consensuspb.Note) {
+		noted := b.errand.enough(NotariesToNote, b.errand.hasAgreed)
+		if noted {
+			r.progress(most)
+		}
+		if noted || len(answer.Starts) > 0 {
+			b.errand.drop()
+			b.errand = nil
+		}
+	})
+	b.errand.relays = slices.DeleteFunc(replicaIDs(r.seen.Voters), func(id ReplicaID) bool { return id == r.id || r.promised(id) == extent{} })
+	b.errand.send()
+}
+
+// backWithoutTheGone is the way out for a group that has lost both a voter and its notaries. A voter whose disk is gone
+// for good is never among the majority that passes over another, so the word of all the rest is as good as that of all.
+func (r *replica) backWithoutTheGone(most extent) {
+	b, directory := &r.backing, r.host.config.Directory
+	gone := func(id ReplicaID) bool { return id != r.id && (directory.LostDisk(r.group, id) || r.left(id)) }
+	rest, _ := r.countPromises(func(id ReplicaID) bool { return gone(id) || id != r.id && slices.Contains(b.givenUp, id.Peer()) })
+	if b.backed.covers(rest) {
+		return
+	}
+	for _, id := range r.missing(rest) {
+		if !gone(id) {
+			directory.DoneWithout(id.Peer())
+		}
+	}
+	if b.backed = b.backed.join(rest); b.backed.covers(most) {
+		r.publishAwaited(nil)
+	}
+}
+
+func (b *backing) giveUp(peer transport.Peer) {
+	if !slices.Contains(b.givenUp, peer) && len(b.givenUp) < maxAsked {
+		b.givenUp = append(b.givenUp, peer)
+	}
+}
+
+func (r *replica) tickBacking() {
+	b := &r.backing
+	if b.heldRead != nil && !r.reads.isAsked(*b.heldRead) {
+		b.heldRead = nil
+	}
+	switch {
+	case b.errand != nil:
+		b.errand.send()
+		if b.waitedTicks++; b.waitedTicks >= unnotedTicks {
+			r.publishAwaited(slices.DeleteFunc(r.missing(b.noting), func(id ReplicaID) bool { return id == r.id }))
+			// Callers had better be refused than left in doubt. Notaries that are only slow are waited for.
+			if r.leads() && !b.errand.enough(NotariesToNote, b.errand.mayReach) {
+				r.stepDown()
+			}
+		}
+	case r.leads():
+		r.publishAwaited(nil)
+	case r.leader != 0:
+		r.endWait()
+	}
+}
+
+func (r *replica) endWait() {
+	r.backing.waitedTicks, r.backing.givenUp = 0, nil
+	r.publishAwaited(nil)
+}
+
+func (r *replica) publishAwaited(voters []ReplicaID) {
+	if len(voters)+len(r.backing.awaited) > 0 {
+		r.statusMu.Lock()
+		defer r.statusMu.Unlock()
+		r.backing.awaited = voters
+	}
+}
+
+// late holds the replicas that wait for their last voters. One timer serves them all, and only while there are any.
+type late struct {
+	waiting []lateReplica
+	armed   bool
+}
+
+type lateReplica struct {
+	*replica
+	// seen is what it waited for when the timer last ran out.
+	seen extent
+}
+
+func (l *loop) awaitLate(r *replica) {
+	if !r.backing.listed {
+		r.backing.listed, l.late.waiting = true, append(l.late.waiting, lateReplica{replica: r})
+	}
+	if !l.late.armed {
+		l.late.armed = true
+		time.AfterFunc(l.host.config.Tick/latePerTick, func() { l.host.inbox.post(l.findLate) })
+	}
+}
+
+func (l *loop) findLate() {
+	waiting := l.late.waiting
+	l.late = late{waiting: waiting[:0]}
+	for _, w := range waiting {
+		b := &w.backing
+		switch b.listed = false; {
+		case b.backed.covers(b.due) || w.stopped() != nil:
+		case b.due == w.seen:
+			w.do(func() { b.overdue = true })
+		default:
+			l.awaitLate(w.replica)
+			l.late.waiting[len(l.late.waiting)-1].seen = b.due
+		}
+	}
+}

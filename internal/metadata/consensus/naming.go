@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// A group names its notaries in its own log. A set is in force from when its entry is appended until the next such entry
+// is applied, so the former notaries hear of the change, unless every voter does. An old image that asks them then
+// finds that it is behind. A group that has applied no naming has no notes of its commits, and passes over nobody.
+
+const (
+	// entryNaming holds a Naming. Like entryCheckpoint, it is no type of Raft's.
+	entryNaming raftpb.EntryType = 17
+	// MaxNotaries lets a group commit, and recover, with any two of them dead.
+	MaxNotaries  = 5
+	namingFormat = 1
+)
+
+// NotariesToNote is how many of so many notaries must have a note.
+func NotariesToNote(notaries int) int { return (notaries + 1) / 2 }
+
+// NotariesToAsk is how many must answer a replica in recovery. One of them then has each note.
+func NotariesToAsk(notaries int) int { return notaries/2 + 1 }
+
+type naming struct {
+	index    uint64
+	notaries []uint64
+}
+
+// NameNotaries is for the leader, and fails as Propose does. The group will depend on these nodes at once, so
+// it is refused unless enough of them answer.
+func (h *Host) NameNotaries(ctx context.Context, group uint64, peers []transport.Peer) error {
+	named := &consensuspb.Naming{Format: namingFormat}
+	for _, peer := range peers {
+		named.Notaries = append(named.Notaries, uint64(NewReplicaID(peer, 0)))
+	}
+	slices.Sort(named.Notaries)
+	data, err := named.MarshalVT()
+	if err == nil {
+		_, err = readNaming(data)
+	}
+	if err != nil {
+		return errs.New(errs.Invalid, "%v cannot be a group's notaries", peers)
+	}
+	if !h.notariesAnswer(ctx, peers) {
+		return errs.New(errs.Unavailable, "too few of the nodes %v answer", peers)
+	}
+	done := make(chan error, 1)
+	h.submit(group, &proposal{kind: entryNaming, data: data, done: func(_ any, err error) { done <- err }})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return errs.New(errs.Unknown, "the notaries were proposed, but %v", ctx.Err())
+	}
+}
+
+func (h *Host) notariesAnswer(ctx context.Context, peers []transport.Peer) bool {
+	answers := make(chan error, len(peers))
+	for _, peer := range peers {
+		h.config.Net.Go(peer, transport.Control, kindNotes, nil, answerWait, func(_ []byte, err error) { answers <- err })
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWait+time.Second)
+	defer cancel()
+	lacking := min(NotariesToAsk(len(peers)), len(peers))
+	for left := len(peers); lacking > 0 && left >= lacking; left-- {
+		select {
+		case err := <-answers:
+			if err == nil {
+				lacking--
+			}
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return lacking == 0
+}
+
+func readNaming(data []byte) (notaries []uint64, err error) {
+	named := &consensuspb.Naming{}
+	if named.UnmarshalVT(data) != nil || named.Format != namingFormat || len(named.Notaries) > MaxNotaries ||
+		len(slices.Compact(slices.Sorted(slices.Values(named.Notaries)))) < len(named.Notaries) {
+		return nil, fmt.Errorf("an entry of %d bytes names no notaries that this version knows", len(data))
+	}
+	return named.Notaries, nil
+}
+
+// noteNamings takes in new entries, which replace any from the same index on.
+func (r *replica) noteNamings(entries []*raftpb.Entry) {
+	namings := slices.DeleteFunc(r.roster.namings, func(n naming) bool { return n.index <= r.seen.Index || n.index >= entries[0].GetIndex() })
+	for _, e := range entries {
+		if e.GetType() != entryNaming {
+			continue
+		}
+		// One that cannot be read stops the replica when it is applied.
+		if notaries, err := readNaming(e.GetData()); err == nil {
+			namings = append(namings, naming{e.GetIndex(), notaries})
+		}
+	}
+	r.roster.namings = namings
+}
+
+// unappliedNamings are in the order of the log.
+func (r *replica) unappliedNamings() []naming {
+	namings := r.roster.namings
+	for len(namings) > 0 && namings[0].index <= r.seen.Index {
+		namings = namings[1:]
+	}
+	return namings
+}
+
+func (r *replica) namingsToWire() map[uint64]*consensuspb.Naming {
+	byIndex := map[uint64]*consensuspb.Naming{}
+	for _, n := range r.unappliedNamings() {
+		byIndex[n.index] = &consensuspb.Naming{Notaries: n.notaries}
+	}
+	return byIndex
+}
+
+// notarised reports whether the group's decisions need backing, as far as this replica knows.
+func (r *replica) notarised() bool { return len(r.seen.Notaries) > 0 || len(r.unappliedNamings()) > 0 }
+
+// notarySets returns those that are in force. Some may be empty.
+func (r *replica) notarySets() [][]uint64 {
+	sets := [][]uint64{r.seen.Notaries}
+	for _, n := range r.unappliedNamings() {
+		sets = append(sets, n.notaries)
+	}
+	return sets
+}

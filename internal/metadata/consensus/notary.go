@@ -1,0 +1,237 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+const (
+	notesFile = "notes"
+	// maxNoted groups fit in the file.
+	maxNoted = 1 << 17
+)
+
+// NotaryConfig says where a notary keeps its notes.
+type NotaryConfig struct {
+	FS  vfs.FS
+	Dir string
+	Net *transport.Net
+	Log *slog.Logger
+	// Deleted reports whether a group is known to have ended for good.
+	Deleted func(group uint64) bool
+}
+
+// notary is a node's part in groups that it has no replica of (backing.go). For each it keeps a term and the position
+// of an entry, and no command. It refuses a note that rests on a start which it knows to be overtaken, so a voter that
+// has asked it has heard all that it will ever note on that voter's forgotten promises.
+type notary struct {
+	config NotaryConfig
+	file   twin
+	wake   chan struct{}
+	// sweepAt is the number of notes at which those of deleted groups are next dropped.
+	sweepAt int
+
+	mu     sync.Mutex
+	noted  map[uint64]noted
+	starts map[transport.Peer]uint64
+	// changes counts those in memory, of which the disk has the first `saved`.
+	changes, saved uint64
+	held           []heldAnswer
+	closed         bool
+}
+
+type noted struct {
+	term uint64
+	last position
+}
+
+func (n noted) with(note *consensuspb.Note) noted {
+	if last := (position{note.LastTerm, note.LastIndex}); n.last.before(last) {
+		n.last = last
+	}
+	n.term = max(n.term, note.Term)
+	return n
+}
+
+func (n noted) toWire(group uint64) *consensuspb.Note {
+	return &consensuspb.Note{Group: group, Term: n.term, LastTerm: n.last.term, LastIndex: n.last.index}
+}
+
+// heldAnswer waits for the disk to have so many changes.
+type heldAnswer struct {
+	changes uint64
+	notes   *consensuspb.Notes
+	reply   transport.Reply
+}
+
+// RunNotary serves until ctx ends. A file that cannot be read is done without, which makes this one disk that is old.
+func RunNotary(ctx context.Context, config NotaryConfig) {
+	n := openNotary(config)
+	config.Net.Handle(kindNotes, n.handle)
+	n.run(ctx)
+}
+
+func openNotary(config NotaryConfig) *notary {
+	n := &notary{
+		config: config, file: twin{fs: config.FS, stem: config.FS.PathJoin(config.Dir, notesFile)}, wake: make(chan struct{}, 1),
+		noted: map[uint64]noted{}, starts: map[transport.Peer]uint64{},
+	}
+	n.load()
+	return n
+}
+
+func (n *notary) run(ctx context.Context) {
+	for {
+		select {
+		case <-n.wake:
+			n.save()
+		case <-ctx.Done():
+			n.release(errs.New(errs.Unavailable, "this node is shutting down"), true)
+			return
+		}
+	}
+}
+
+// load takes in both files, since what they hold only ever rises.
+func (n *notary) load() {
+	for _, path := range []string{n.file.path(0), n.file.path(1)} {
+		saved := &consensuspb.Notes{}
+		body, err := n.file.read(path)
+		if err == nil {
+			err = saved.UnmarshalVT(body)
+		}
+		if errors.Is(err, syscall.EIO) {
+			_ = n.config.FS.Remove(path) // A bad sector could not be overwritten in part. If this fails, so may a save.
+		}
+		if ignoreMissing(err) != nil {
+			n.config.Log.Warn("a notary's record cannot be read", "path", path, "error", err)
+			continue
+		}
+		for _, note := range saved.Notes {
+			n.noted[note.Group] = n.noted[note.Group].with(note)
+		}
+		n.learn(saved.Starts)
+	}
+	n.file.reserve()
+	// What was read may be only in the memory of a disk that refuses to sync.
+	if n.saved = n.changes; !n.file.reserved {
+		n.changes++
+	}
+}
+
+func (n *notary) handle(_ transport.Peer, request []byte, reply transport.Reply) {
+	if reply == nil {
+		return
+	}
+	notes := &consensuspb.Notes{}
+	if err := notes.UnmarshalVT(request); err != nil {
+		reply(nil, errs.New(errs.Invalid, "unreadable notes: %v", err))
+		return
+	}
+	if to := ReplicaID(notes.PassTo); to != 0 {
+		notes.PassTo = 0
+		n.config.Net.Go(to.Peer(), transport.Control, kindNotes, notes, notePatience, func(answers []byte, err error) { reply(transport.Raw(answers), err) })
+		return
+	}
+	if now, err := n.take(notes, reply); now {
+		reply(notes, err)
+	}
+}
+
+// take puts an answer in the place of each note, and reports whether they may go now. Else they follow the next save.
+func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.closed || len(n.noted)+len(notes.Notes) > maxNoted || len(n.starts) >= maxStarts {
+		return true, errs.New(errs.Unavailable, "this node takes no more notes")
+	}
+	for i, note := range notes.Notes {
+		later, had := n.learn(note.Starts), n.noted[note.Group]
+		if next := had.with(note); len(later) == 0 && next != had {
+			n.noted[note.Group] = next
+			n.changes++
+		}
+		notes.Notes[i] = n.noted[note.Group].toWire(note.Group)
+		notes.Notes[i].Starts = later
+		// Its notes may have been dropped, so nobody may pass over a voter on this word.
+		if n.config.Deleted(note.Group) {
+			notes.Notes[i].LastTerm = math.MaxUint64
+		}
+	}
+	if n.saved == n.changes {
+		return true, nil
+	}
+	n.held = append(n.held, heldAnswer{n.changes, notes, reply})
+	signal(n.wake)
+	return false, nil
+}
+
+// learn returns the starts that it knows to have overtaken any of these.
+func (n *notary) learn(starts []*consensuspb.Start) (later []*consensuspb.Start) {
+	for _, start := range starts {
+		switch peer, number := peerOf(start), start.GetNumber(); {
+		case number < n.starts[peer]:
+			later = append(later, startToWire(peer, n.starts[peer]))
+		case number > max(n.starts[peer], firstStart) && number <= math.MaxInt64:
+			n.starts[peer] = number
+			n.changes++
+		}
+	}
+	return later
+}
+
+// save writes all the notes at once. There are a few thousand, and they change only while some voter is late.
+func (n *notary) save() {
+	n.mu.Lock()
+	if len(n.noted) > n.sweepAt {
+		maps.DeleteFunc(n.noted, func(group uint64, _ noted) bool { return n.config.Deleted(group) })
+		n.sweepAt = 2 * len(n.noted)
+	}
+	all, changes, due := &consensuspb.Notes{}, n.changes, n.changes > n.saved
+	for group, note := range n.noted {
+		all.Notes = append(all.Notes, note.toWire(group))
+	}
+	for peer, number := range n.starts {
+		all.Starts = append(all.Starts, startToWire(peer, number))
+	}
+	n.mu.Unlock()
+	body, err := all.MarshalVT()
+	if err == nil && due {
+		err = n.file.save(body)
+	}
+	if err != nil {
+		n.release(fmt.Errorf("this notary cannot save its notes: %w", err), false)
+		return
+	}
+	n.mu.Lock()
+	n.saved = changes
+	n.mu.Unlock()
+	n.release(nil, false)
+}
+
+// release sends the answers that the disk now has, or with an error fails them all.
+func (n *notary) release(err error, last bool) {
+	n.mu.Lock()
+	count := 0
+	for count < len(n.held) && (err != nil || n.held[count].changes <= n.saved) {
+		count++
+	}
+	due := n.held[:count]
+	n.held, n.closed = n.held[count:], last
+	n.mu.Unlock()
+	for _, answer := range due {
+		answer.reply(answer.notes, err)
+	}
+}

@@ -1,0 +1,164 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// notePatience outlasts the syncs under which a group still commits.
+const notePatience = 15 * time.Second
+
+// errand is a note on its way to notaries, be it a leader's or the question of a replica in recovery.
+type errand struct {
+	replica *replica
+	note    *consensuspb.Note
+	sets    [][]uint64
+	// relays are voters that this replica has heard from, and that may reach notaries which it cannot.
+	relays []ReplicaID
+	// out are the notaries that it is queued for or sent to, and agreed those that have taken it.
+	out, agreed map[uint64]bool
+	failures    map[uint64]int
+	// heard is called with each answer. One that has starts is a refusal.
+	heard   func(answer *consensuspb.Note)
+	dropped bool
+}
+
+// way leads to a notary, straight or through a relay.
+type way struct{ notary, relay ReplicaID }
+
+// wayTo tries each in turn.
+func (e *errand) wayTo(notary uint64) way {
+	w := way{notary: ReplicaID(notary)}
+	if turn := e.failures[notary] % (len(e.relays) + 1); turn > 0 {
+		w.relay = NewReplicaID(e.relays[turn-1].Peer(), 0)
+	}
+	return w
+}
+
+// mayReach reports whether some way to a notary has not failed yet.
+func (e *errand) mayReach(notary uint64) bool {
+	return e.agreed[notary] || e.failures[notary] <= len(e.relays)
+}
+
+// desk is what the loop keeps for one way. One call is out at a time, and all that has gathered meanwhile
+// shares the next, so a note costs by the node and not by the entry.
+type desk struct {
+	queue []*errand
+	busy  bool
+}
+
+func (r *replica) newErrand(note *consensuspb.Note, sets [][]uint64, heard func(*consensuspb.Note)) *errand {
+	note.Group = r.group
+	return &errand{
+		replica: r, note: note, sets: sets, heard: heard, out: map[uint64]bool{}, agreed: map[uint64]bool{}, failures: map[uint64]int{},
+	}
+}
+
+// send queues it for those that neither have it nor are being asked. So it may be called again and again.
+func (e *errand) send() {
+	l := &e.replica.host.loop
+	for _, set := range e.sets {
+		for _, id := range set {
+			if e.out[id] || e.agreed[id] {
+				continue
+			}
+			w := e.wayTo(id)
+			d := l.desks[w]
+			if d == nil {
+				d = &desk{}
+				l.desks[w] = d
+			}
+			// A notary that is paused must not gather every note that the others have settled.
+			if len(d.queue) == cap(d.queue) {
+				d.queue = slices.DeleteFunc(d.queue, (*errand).moot)
+			}
+			e.out[id], d.queue, l.notesDue = true, append(d.queue, e), true
+		}
+	}
+}
+
+func (e *errand) moot() bool { return e.dropped || e.replica.stopped() != nil }
+
+func (e *errand) drop() {
+	if e != nil {
+		e.dropped = true
+	}
+}
+
+func (e *errand) hasAgreed(notary uint64) bool { return e.agreed[notary] }
+
+// enough reports whether, in each set, as many pass the test as `needed` says.
+func (e *errand) enough(needed func(notaries int) int, test func(notary uint64) bool) bool {
+	for _, set := range e.sets {
+		count := 0
+		for _, id := range set {
+			if test(id) {
+				count++
+			}
+		}
+		if count < needed(len(set)) {
+			return false
+		}
+	}
+	return true
+}
+
+// flushNotes ends each turn.
+func (l *loop) flushNotes() {
+	if !l.notesDue {
+		return
+	}
+	l.notesDue = false
+	for w, d := range l.desks {
+		if d.busy {
+			continue
+		}
+		errands, notes := slices.DeleteFunc(d.queue, (*errand).moot), &consensuspb.Notes{}
+		if d.queue, d.busy = nil, true; len(errands) == 0 {
+			delete(l.desks, w)
+			continue
+		}
+		for _, e := range errands {
+			notes.Notes = append(notes.Notes, e.note)
+		}
+		to := w.notary
+		if w.relay != 0 {
+			to, notes.PassTo = w.relay, uint64(w.notary)
+		}
+		l.host.notesSent.Add(1)
+		l.host.config.Net.Go(to.Peer(), transport.Control, kindNotes, notes, notePatience, func(response []byte, err error) {
+			answers := &consensuspb.Notes{}
+			if err != nil || answers.UnmarshalVT(response) != nil || len(answers.Notes) != len(errands) {
+				answers.Notes = nil
+			}
+			l.host.inbox.post(func() { l.hearNotary(w, errands, answers.Notes) })
+		})
+	}
+}
+
+// hearNotary is given no answers if the call has failed. Each replica tries again at a tick.
+func (l *loop) hearNotary(w way, errands []*errand, answers []*consensuspb.Note) {
+	h, id := l.host, uint64(w.notary)
+	l.desks[w].busy, l.notesDue = false, true
+	for i, e := range errands {
+		if delete(e.out, id); answers == nil || e.moot() {
+			e.failures[id]++
+			continue
+		}
+		h.learnStarts(answers[i].Starts)
+		for _, later := range answers[i].Starts {
+			if peerOf(later) == h.config.Net.Self() {
+				l.overtake(later.Number)
+			}
+		}
+		if e.agreed[id] = len(answers[i].Starts) == 0; !e.dropped {
+			e.replica.do(func() { e.heard(answers[i]) })
+		}
+	}
+}
+
+// NotesSent returns how many calls the replicas here have made to notaries.
+func (h *Host) NotesSent() uint64 { return h.notesSent.Load() }

@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A twin is one record in two files that have their room in advance, so that it can be saved on a full disk. They are
+// overwritten in turn, so a torn write spares the last record. Each holds CRC 4 | length of the body 4 | number 8 | body.
+type twin struct {
+	fs   vfs.FS
+	stem string
+
+	saves    uint64 // the number of the newest record
+	reserved bool   // both files are known to outlast a loss of power
+}
+
+const (
+	twinHeaderBytes = 16
+	// twinRoomBytes hold about 3,000 starts or notes.
+	twinRoomBytes = 64 << 10
+	maxTwinBytes  = 8 << 20
+)
+
+var errTwinChecksum = errors.New("it fails its checksum")
+
+func (t *twin) path(number uint64) string { return fmt.Sprint(t.stem, "-", number%2) }
+
+func readFile(files vfs.FS, path string) ([]byte, error) {
+	f, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	b, err := io.ReadAll(io.LimitReader(f, maxTwinBytes))
+	return b, errors.Join(err, f.Close())
+}
+
+// read returns the body in one of the files, which is empty if the file is only room. The next save follows it.
+func (t *twin) read(path string) (body []byte, err error) {
+	b, err := readFile(t.fs, path)
+	if err != nil || len(b) < twinHeaderBytes || [twinHeaderBytes]byte(b) == [twinHeaderBytes]byte{} {
+		return nil, err
+	}
+	end := twinHeaderBytes + int64(binary.LittleEndian.Uint32(b[4:]))
+	if end > int64(len(b)) || binary.LittleEndian.Uint32(b) != checksum(b[4:end]) {
+		return nil, errTwinChecksum
+	}
+	t.saves = max(t.saves, binary.LittleEndian.Uint64(b[8:]))
+	return b[twinHeaderBytes:end], nil
+}
+
+// reserve also syncs what a process that was killed has left in memory. If it fails, a save tries again.
+func (t *twin) reserve() {
+	t.reserved = errors.Join(t.write(t.path(0), nil), t.write(t.path(1), nil), syncDir(t.fs, t.fs.PathDir(t.stem))) == nil
+}
+
+func (t *twin) save(body []byte) error {
+	b := binary.LittleEndian.AppendUint32(make([]byte, 4, twinHeaderBytes+len(body)), uint32(len(body)))
+	b = append(binary.LittleEndian.AppendUint64(b, t.saves+1), body...)
+	binary.LittleEndian.PutUint32(b, checksum(b[4:]))
+	err := t.write(t.path(t.saves+1), b)
+	if err == nil && !t.reserved {
+		err = syncDir(t.fs, t.fs.PathDir(t.stem))
+	}
+	if err == nil {
+		t.saves++
+	}
+	return err
+}
+
+// write overwrites the file's beginning. It adds room for a record twice as long, if the disk has that.
+func (t *twin) write(path string, record []byte) (err error) {
+	f, err := t.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if has, room := info.Size(), int64(max(twinRoomBytes, 2*len(record))); has < room {
+		_, _ = f.WriteAt(make([]byte, room-has), has) // The record may fit without it.
+	}
+	if len(record) > 0 {
+		if _, err := f.WriteAt(record, 0); err != nil {
+			return err
+		}
+	}
+	return f.SyncData()
+}

@@ -1,0 +1,79 @@
+package mutants
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+)
+
+const consensusFolder = "internal/metadata/consensus/"
+
+// clause is a mutant whose harm needs more coincidences than a thousand seeds bring. A test of its package stages them.
+type clause struct {
+	mutant
+	test string
+}
+
+type stagedClause struct {
+	clause
+	wasCaught bool
+}
+
+func without(name, test, file, find, with string) clause {
+	return clause{mutant{name: name, edits: []edit{{consensusFolder + file, find, with}}}, test}
+}
+
+// clauses are those of going on without a silent voter (rule 8).
+func clauses() []clause {
+	return []clause{
+		without("commit-without-a-note", "TestAnOldDiskWaitsForTheOnlyHolderOfWhatTheNotariesNoted",
+			"backing.go", "r.withholdsUpTo(m.GetIndex(), r.promiseOf(ReplicaID(m.GetFrom()), start))", "false"),
+		without("win-without-a-note", "TestWithoutItsNotariesABareMajorityElectsNobody",
+			"backing.go", "r.withholdsUpTo(1, r.promiseOf(ReplicaID(m.GetFrom()), start))", "§ && false"),
+		without("read-without-a-note", "TestWithoutItsNotariesABareMajorityDecidesNothing",
+			"backing.go", "!r.notarised() || len(r.seen.Voters) == 1", "true"),
+		without("count-an-overtaken-promise", "TestNotariesRefuseWhatRestsOnAStartThatHasPassedOverTheLeader",
+			"backing.go", "p.start < r.host.starts.of(p.from.Peer()) || ", ""),
+		without("note-for-an-overtaken-start", "TestNotariesRefuseWhatRestsOnAStartThatHasPassedOverTheLeader",
+			"notary.go", "case number < n.starts[peer]:", "case false:"),
+		without("note-before-sync", "TestANotaryAnswersOnlyWhatItsDiskHas",
+			"notary.go", "if n.saved == n.changes {", "if true {"),
+		without("pass-over-beyond-the-notes", "TestAnOldDiskWaitsForTheOnlyHolderOfWhatTheNotariesNoted",
+			"passover.go", " && !r.newestOfThoseWhoAnswer().before(q.noted.last)", ""),
+		without("forget-the-noted-term", "TestAVoterThatPassesOverALeaderDoesNotVoteInItsTermAgain",
+			"probe.go", ", q.noted.term)", ")"),
+		without("pass-over-with-no-notaries", "TestAGroupWithNoNotariesWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts",
+			"passover.go", "len(set) == 0 }) {\n\t\treturn false", "len(set) == 0 }) {\n\t\treturn true"),
+		without("trust-its-own-notary", "TestANotaryOnTheOldDiskItselfDoesNotCount",
+			"passover.go", "ReplicaID(id).Peer() != self && ", ""),
+		without("leave-the-former-notaries-out", "TestAnImageFromBeforeAChangeOfNotariesHearsOfItFromTheFormer",
+			"naming.go", "sets = append(sets, n.notaries)", "sets = [][]uint64{n.notaries}"),
+		without("ask-only-the-former-notaries", "TestNotariesThatAnyLogNamesAreAskedToo",
+			"passover.go", "add(a.Namings)", "_ = a"),
+		without("tell-no-starts-in-a-change", "TestALeaderHearsOfAStartFromAVoterThatTakesANaming",
+			"starts.go", "r.changing() || ", ""),
+		without("trust-a-leaver", "TestAVoterThatIsLeavingDoesNotAnswerForTheRest",
+			"passover.go", " && isMajority(staying)", ""),
+	}
+}
+
+// caught reports whether the clause's test, which the true code passes as part of `make test`, fails with it.
+func (c clause) caught(ctx context.Context, dir string) (bool, error) {
+	root, err := os.Getwd()
+	if err != nil {
+		return false, err
+	}
+	overlay, err := c.writeOverlay(root, filepath.Join(dir, c.name))
+	if err != nil {
+		return false, err
+	}
+	output, err := exec.CommandContext(ctx, "go", "test", "-count=1", "-overlay", overlay, "-run", "^"+c.test+"$", "./"+consensusFolder).CombinedOutput()
+	failed := bytes.Contains(output, []byte("--- FAIL: "+c.test))
+	if err != nil && !failed {
+		return false, fmt.Errorf("mutant %s: %w\n%s", c.name, err, output)
+	}
+	return failed, os.WriteFile(filepath.Join(dir, c.name, "test.txt"), output, 0o600)
+}

@@ -1,0 +1,320 @@
+/*
+ * Raft among three voters, when one that restarts passes over a silent voter on the word of notaries (rule 8).
+ *
+ * An election or a commit is decided on the promises of all three voters, or of two once the notaries have noted it.
+ * A promise waits at its leader or candidate for as long as it likes, which stands for every delay on its way too.
+ * Those of a set of notaries that note, and those that are asked, always meet, so each set is one notary here. With RENAME one entry names a new set,
+ * and with UPGRADE there was none before it. With REMOVE that entry removes voter 2 instead.
+ * Voter LOSER may be rolled back once, to an image of any moment; with
+ * OLD_NOTARY a notary forgets all instead. With CRASHES any voter restarts on its own disk. Logs are as in recovery.pml.
+ * With VOTERS=5 two more only vote and follow, and SECOND_LOSER may go back to the beginning. That is too slow to be listed here.
+ * The search starts with voter 1 leading term 1, and its first entry on no other disk.
+ *
+ * check: holds -DLOSER=0
+ * check: holds -DLOSER=1 -DTERMS=2
+ * check: holds -DLOSER=0 -DTERMS=2 -DRENAME
+ * check: holds -DLOSER=1 -DTERMS=2 -DRENAME
+ * check: holds -DLOSER=0 -DTERMS=2 -DRENAME -DUPGRADE
+ * check: holds -DLOSER=0 -DTERMS=2 -DREMOVE
+ * check: holds -DLOSER=1 -DTERMS=2 -DREMOVE
+ * check: holds -DOLD_NOTARY -DTERMS=2 -DCRASHES=1
+ * check: nothingLost -DOLD_NOTARY -DLOSER=0 -DTERMS=2
+ * check: neverGoesOn -DLOSER=0 -DTERMS=2 -DSHOW_PROGRESS
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DNO_NOTED_COMMIT
+ * check: oneLeader -DLOSER=0 -DTERMS=2 -DNO_NOTED_ELECTION
+ * check: oneLeader -DLOSER=0 -DTERMS=2 -DNO_NOTED_TERM
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DNO_FENCE
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DNO_VOID
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DNO_REACH
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DRENAME -DNO_FORMER_SET
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DRENAME -DNO_NAMED_SET
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DRENAME -DNO_TOLD_STARTS
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DRENAME -DUPGRADE -DNO_FIRST_NAMING
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DREMOVE -DNO_STAYING
+ * check: nothingLost -DLOSER=0 -DTERMS=2 -DREMOVE -DNO_TOLD_STARTS
+ */
+#include "promise.h"
+
+#ifndef TERMS
+#define TERMS 3
+#endif
+#ifndef CRASHES
+#define CRASHES 0
+#endif
+#ifndef LOSER
+#define LOSER 9 /* nobody */
+#endif
+#ifndef VOTERS
+#define VOTERS 3
+#endif
+#define ALL ((1 << VOTERS) - 1)
+#define MAJORITY (VOTERS / 2 + 1)
+
+#define FOLLOWER 0
+#define CANDIDATE 1
+#define LEADER 2
+
+#define first(t) (1 << (2 * (t) - 2))
+#define second(t) (2 * first(t))
+#define through(entry) (2 * (entry) - 1)
+#define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
+#define within(a, b) (((a) & ~(b)) == 0)
+
+typedef Voter {
+	byte term;
+	bool voted;
+	byte log;
+	bool applied;   /* it knows that the change is committed */
+	byte starts[3]; /* the latest that it knows of each voter */
+
+	byte role;
+	byte backers[2]; /* a candidate's votes; or who has acknowledged each of a leader's entries */
+	byte noted[2];   /* the sets of notaries that have noted the same */
+
+	bool recovering;
+	byte floor;
+	byte heard, asked;          /* voters, and sets of notaries */
+	byte toldTerm, toldLog, toldMark;
+	bool toldApplied, toldNamed
+}
+Voter v[VOTERS];
+#define me v[self]
+
+typedef Notary { byte term, mark, starts[3] }
+Notary w[2];
+
+byte start[VOTERS];
+byte naming; /* the entry that names set 1, or removes voter 2 */
+
+byte imageTerm, imageLog;
+bool imageVoted, imageApplied, imaged, rolledBack, forgot;
+byte crashes;
+
+byte committed[TERMS+1], elected[TERMS+1];
+
+mtype = { oneLeader, nothingLost, neverGoesOn }
+hidden byte i, t;
+
+#define slot(n) (v[n].log & second(v[n].term) -> 1 : 0)
+#define holdsNaming(n) ((v[n].log & naming) != 0)
+
+/* The sets that are in force for a leader or candidate, and those that a recovering voter must ask. */
+#ifdef UPGRADE
+#define FORMER 0
+#else
+#define FORMER 1
+#endif
+#if defined(REMOVE)
+#define inForce 1
+#elif defined(NO_FORMER_SET)
+#define inForce (holdsNaming(self) -> 2 : FORMER)
+#else
+#define inForce (me.applied -> 2 : (holdsNaming(self) -> 2 | FORMER : FORMER))
+#endif
+#define knowsApplied (me.applied || me.toldApplied)
+#if defined(REMOVE)
+#define toAsk 1
+#elif defined(NO_NAMED_SET)
+#define toAsk (knowsApplied -> 2 : FORMER)
+#else
+#define toAsk (knowsApplied -> 2 : (holdsNaming(self) || me.toldNamed -> 2 | FORMER : FORMER))
+#endif
+#ifdef NO_FIRST_NAMING
+#define hasNotaries true
+#else
+#define hasNotaries (FORMER || knowsApplied)
+#endif
+
+#ifdef REMOVE
+#define voters (me.applied -> 3 : 7)
+#else
+#define voters ALL
+#endif
+/* Once voter 2 is known to be leaving, its answer does not stand for the other's. */
+#if defined(REMOVE) && !defined(NO_STAYING)
+#define stays (me.heard != 4 || !holdsNaming(self) && !me.toldNamed)
+#else
+#define stays true
+#endif
+
+#define backed(s) (within(voters, me.backers[s]) || count(me.backers[s] & voters) >= MAJORITY && within(inForce, me.noted[s]))
+#ifdef NO_NOTED_COMMIT
+#define commits(s) (count(me.backers[s]) >= MAJORITY)
+#else
+#define commits(s) backed(s)
+#endif
+#ifdef NO_NOTED_ELECTION
+#define wins (count(me.backers[0]) >= MAJORITY)
+#else
+#define wins backed(0)
+#endif
+#ifdef NO_FENCE
+#define fenced(x) false
+#else
+#define fenced(x) (w[x].starts[0] > me.starts[0] || w[x].starts[1] > me.starts[1] || w[x].starts[2] > me.starts[2])
+#endif
+#ifdef NO_REACH
+#define reached true
+#else
+#define reached (most(me.log, me.toldLog) >= me.toldMark)
+#endif
+
+inline follow(newTerm) {
+	if
+	:: newTerm > me.term -> me.term = newTerm; me.voted = false
+	:: else
+	fi;
+	me.role = FOLLOWER; me.backers[0] = 0; me.backers[1] = 0; me.noted[0] = 0; me.noted[1] = 0
+}
+
+/* Voter n learns of a start of voter k, and stops counting what the earlier ones had promised it. */
+inline learn(n, k, number) {
+	if
+	:: k < 3 && number > v[n].starts[k] ->
+		v[n].starts[k] = number;
+#ifndef NO_VOID
+		v[n].backers[0] = v[n].backers[0] & ~(1 << k); v[n].backers[1] = v[n].backers[1] & ~(1 << k)
+#endif
+	:: else
+	fi
+}
+
+/* This voter's promise reaches voter n. While it holds a naming that it has not applied, it tells of all starts. */
+inline tell(n) {
+	learn(n, self, start[self]);
+#ifndef NO_TOLD_STARTS
+	if
+	:: holdsNaming(self) && !me.applied -> for (i : 0 .. 2) { learn(n, i, me.starts[i]) }
+	:: else
+	fi
+#endif
+}
+
+inline forgetAnswers() {
+	me.heard = 0; me.asked = 0; me.toldTerm = 0; me.toldLog = 0; me.toldMark = 0; me.toldApplied = false; me.toldNamed = false
+}
+
+inline restart() {
+	follow(0);
+	start[self]++; me.starts[self] = start[self];
+	me.recovering = true; me.floor = 0; forgetAnswers()
+}
+
+inline endRecovery() {
+	follow(me.toldTerm);
+	me.voted = true; me.recovering = false; me.floor = (me.toldLog > me.log -> me.toldLog : 0);
+	forgetAnswers()
+}
+
+/* Every leader began with all that is ever committed in earlier terms. */
+inline checkLeaders() {
+	for (t : 1 .. TERMS) {
+		promise(nothingLost, elected[t] == 0 || within(committed[t - 1], elected[t]))
+	}
+	skip /* A loop may not end a d_step. */
+}
+
+#define MEET(n) \
+	:: d_step { n != self && v[n].role == CANDIDATE && !me.recovering && \
+			(v[n].term > me.term || v[n].term == me.term && !me.voted) && v[n].log >= most(me.log, me.floor) -> \
+		follow(v[n].term); me.voted = true; tell(n); v[n].backers[0] = v[n].backers[0] | 1 << self } \
+	ACK(n, 0) ACK(n, 1) \
+	ASK(n)
+
+#define ASK(n) \
+	:: d_step { n != self && me.recovering && !has(me.heard, n) -> \
+		learn(n, self, start[self]); me.heard = me.heard | 1 << n; \
+		me.toldTerm = most(me.toldTerm, v[n].term); me.toldLog = most(me.toldLog, v[n].log); \
+		me.toldApplied = me.toldApplied || v[n].applied; me.toldNamed = me.toldNamed || holdsNaming(n) }
+
+/* This voter takes leader n's log as far as its entry s, and acknowledges that. */
+#define ACK(n, s) \
+	:: d_step { n != self && v[n].role == LEADER && v[n].term >= me.term && !me.recovering && s <= slot(n) -> \
+		follow(v[n].term); \
+		me.log = (me.log & first(me.term) -> me.log : 0) | v[n].log & through(first(me.term) << s); \
+		me.floor = (me.log >= me.floor -> 0 : me.floor); \
+		tell(n); me.applied = me.applied || v[n].applied && holdsNaming(self); \
+		v[n].backers[0] = v[n].backers[0] | 1 << self; v[n].backers[s] = v[n].backers[s] | 1 << self }
+
+/* Notary x notes what two voters have promised, unless it knows of a later start. Then it says so. */
+#define NOTE(x, s) \
+	:: d_step { has(inForce & ~me.noted[s], x) && count(me.backers[s]) >= MAJORITY && !within(voters, me.backers[s]) && !fenced(x) -> \
+		w[x].term = most(w[x].term, me.term); \
+		w[x].mark = (me.role == LEADER -> most(w[x].mark, me.log & through(first(me.term) << s)) : w[x].mark); \
+		me.noted[0] = me.noted[0] | 1 << x; me.noted[s] = me.noted[s] | 1 << x }
+
+#ifdef NO_NOTED_TERM
+#define notedTerm(x) 0
+#else
+#define notedTerm(x) w[x].term
+#endif
+
+#define VISIT(x) \
+	NOTE(x, 0) NOTE(x, 1) \
+	:: d_step { has(inForce, x) && me.role != FOLLOWER && fenced(x) -> for (i : 0 .. 2) { learn(self, i, w[x].starts[i]) }; skip } \
+	:: d_step { me.recovering && has(toAsk & ~me.asked, x) -> \
+		w[x].starts[self] = start[self]; me.asked = me.asked | 1 << x; \
+		me.toldTerm = most(me.toldTerm, notedTerm(x)); me.toldMark = most(me.toldMark, w[x].mark) }
+
+#define COMMIT(s) \
+	:: d_step { me.role == LEADER && commits(s) -> \
+		for (t : me.term .. TERMS) { committed[t] = committed[t] | me.log & through(first(me.term) << s) }; \
+		me.applied = me.applied || (me.log & through(first(me.term) << s) & naming) != 0; \
+		checkLeaders() }
+
+proctype voter(byte self) {
+	do
+	MEET(0) MEET(1) MEET(2)
+#if VOTERS == 5
+	ASK(3) ASK(4)
+#endif
+	VISIT(0) VISIT(1)
+	COMMIT(0) COMMIT(1)
+
+	:: d_step { me.recovering && count(me.heard) == VOTERS - 1 -> endRecovery() }
+	:: d_step { me.recovering && count(me.heard) == MAJORITY - 1 && stays && hasNotaries && within(toAsk, me.asked) && reached ->
+#ifdef SHOW_PROGRESS
+		promise(neverGoesOn, false);
+#endif
+		endRecovery() }
+
+	:: d_step { me.term < TERMS && self < 3 && has(voters, self) && !me.recovering && me.floor == 0 ->
+		follow(me.term + 1); me.role = CANDIDATE; me.voted = true; me.backers[0] = 1 << self }
+	:: d_step { me.role == CANDIDATE && wins ->
+		promise(oneLeader, elected[me.term] == 0);
+		follow(0); me.role = LEADER; me.log = me.log | first(me.term); me.backers[0] = 1 << self;
+		elected[me.term] = me.log; checkLeaders() }
+	/* The last term has one entry only, as no later leader could lack a second. */
+	:: d_step { me.role == LEADER && me.term < TERMS && slot(self) == 0 -> me.log = me.log | second(me.term); me.backers[1] = 1 << self }
+
+	:: d_step { self == LOSER && !imaged && !rolledBack ->
+		imaged = true; imageTerm = me.term; imageVoted = me.voted; imageLog = me.log; imageApplied = me.applied }
+	:: d_step { self == LOSER && imaged ->
+		for (i : 0 .. 2) { me.starts[i] = 0 };
+		restart(); me.term = imageTerm; me.voted = imageVoted; me.log = imageLog; me.applied = imageApplied;
+		rolledBack = true; imaged = false; imageTerm = 0; imageVoted = false; imageLog = 0; imageApplied = false }
+#ifdef SECOND_LOSER
+	:: d_step { self == SECOND_LOSER && start[self] == 0 -> for (i : 0 .. 2) { me.starts[i] = 0 }; restart(); me.term = 1; me.voted = true; me.log = 0 }
+#endif
+	:: d_step { crashes < CRASHES -> crashes++; restart() }
+#ifdef OLD_NOTARY
+	:: d_step { self == 0 && !forgot -> for (i : 0 .. 2) { w[0].starts[i] = 0 }; forgot = true; w[0].term = 0; w[0].mark = 0 }
+#endif
+	od
+}
+
+init {
+	atomic {
+		d_step {
+			for (i : 0 .. VOTERS - 1) { v[i].term = 1; v[i].voted = true }
+			v[1].role = LEADER; v[1].log = first(1); v[1].backers[0] = 2; elected[1] = first(1);
+#if defined(RENAME) || defined(REMOVE)
+			naming = first(1)
+#endif
+		}
+		run voter(0); run voter(1); run voter(2);
+#if VOTERS == 5
+		run voter(3); run voter(4)
+#endif
+	}
+}
