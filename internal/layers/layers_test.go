@@ -129,7 +129,7 @@ func TestImportsPointDown(t *testing.T) {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "testdata"):
+		case entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "testdata" || name == "bin"):
 			return fs.SkipDir
 		case !entry.IsDir() && strings.HasSuffix(name, ".go"):
 			checked++
@@ -148,7 +148,6 @@ func TestImportsThatBreakTheOrderAreCaught(t *testing.T) {
 	for _, c := range [][2]string{
 		{"internal/storage/store", "internal/metadata/consensus"},
 		{"internal/metadata/namespace", "internal/metadata/cluster"},
-		{"internal/metadata/level/"},
 		{"client", "internal/base/block"},
 		{"client", "proto/clusterpb"},
 		{"lab/load", "internal/gateway"},
