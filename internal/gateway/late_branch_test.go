@@ -67,7 +67,11 @@ func (r *rig) vouchedMerge(ref string) (land func() error) {
 	must(r.t, request.confirmTransaction(r.t.Context(), commit))
 	request.evidence = nil // Else they would be asked again, if the test were slow.
 	return func() error {
-		_, err := request.decide(r.t.Context(), &pb.Command{Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
+		// A later branch of the name would be refused without its ID, whatever the stores had been asked.
+		open, err := r.RenewTransaction(r.t.Context(), &varvepb.TransactionRequest{Namespace: tiles, Transaction: ref})
+		must(r.t, err)
+		commit.BranchId = open.GetBranchId()
+		_, err = request.decide(r.t.Context(), &pb.Command{Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
 		return err
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // branchMeant is the branch with that name and ID, or without an ID the last that had the name. It may have ended.
@@ -28,7 +29,7 @@ func (m *model) branchID(name string) uint64 {
 
 // needsID reports whether a branch's predecessor has ended within a day.
 func (s *sim) needsID(t *modelTxn) bool {
-	needs := t != nil && t.previous != nil && s.nowMs-t.previous.endedMs < 24*3600_000
+	needs := t != nil && t.previous != nil && s.nowMs-t.previous.endedMs < dayMs
 	s.reachIf(needs, "branch's ID asked for")
 	return needs
 }
@@ -93,6 +94,10 @@ func (s *sim) endBranchAgain() {
 		return
 	}
 	t := s.branches[oneOf(s, keysOf(s.branches)...)]
+	if s.open[t.ref] == t && s.oneIn(4) {
+		s.mergeAgainADayLater(t)
+		return
+	}
 	id := oneOf(s, 0, 0, t.lease, t.lease, t.lease+1)
 	if s.oneIn(4) {
 		s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_Abort{Abort: &pb.Abort{Transaction: t.ref, BranchId: id}}})
@@ -103,4 +108,19 @@ func (s *sim) endBranchAgain() {
 		merge.Options.IdempotencyKey = "merge " + t.ref
 	}
 	s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: merge}})
+}
+
+// mergeAgainADayLater repeats a merge by its key alone, about when a later branch of the name no longer needs its ID.
+func (s *sim) mergeAgainADayLater(t *modelTxn) {
+	merge := func(id uint64) {
+		commit := &pb.CommitTransaction{Transaction: t.ref, BranchId: id, Options: &varvepb.CommitOptions{IdempotencyKey: "merge " + t.ref}}
+		s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
+	}
+	merge(t.lease)
+	s.send(&pb.Command{Request: s.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Branch: t.ref}}})
+	if later := s.open[t.ref]; later != nil {
+		s.write(t.ref, s.putting(s.drawPath(s.seenBy(later))))
+	}
+	s.nowMs += dayMs - s.Uint64N(2)
+	merge(0)
 }
