@@ -33,4 +33,4 @@ To see the test fail, we built with level 1 defined as 0, so that old entries ap
 - `Settle` looked like a harmless entry for that, but its answer is a 503, which the test repeated for 90 s. A deletion of nothing does it.
 - We took the first admin key of 2.10 to work later. It was ended on purpose, as security.md says, so the test takes each build's own.
 
-All of `test/upgrade` takes 29 s on four cores.
+Other tests there cut a large commit off, flip bits in old tables, and take clusters of one and two nodes across. Together they take about half a minute on four cores.
