@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,7 +74,8 @@ func (t *trial) measure(ctx context.Context, result *report.Report, duration tim
 		return err
 	}
 	t.Log.Info("the timed part starts", "load", result.Load, "duration", duration)
-	start, cpuBefore := time.Now(), ownCPU()
+	cpuBefore, allocationsBefore := ownCPU(), ownAllocations()
+	start := time.Now()
 	end := start.Add(duration)
 	result.StartedUnixMs = start.UnixMilli()
 
@@ -94,6 +94,7 @@ func (t *trial) measure(ctx context.Context, result *report.Report, duration tim
 	running.Go(func() { servers.Measure(ctx, end, result) })
 	sleep(ctx, time.Until(end))
 	result.GeneratorCPUS = (ownCPU() - cpuBefore).Round(time.Millisecond).Seconds()
+	result.GeneratorAllocations = ownAllocations() - allocationsBefore
 	running.Wait()
 	return ctx.Err()
 }
@@ -165,10 +166,4 @@ func (t *trial) failed(what string, err error) {
 	if kind := [2]string{what, errs.Code(err)}; t.failures[kind] == "" {
 		t.failures[kind] = fmt.Sprintf("%s: %v", what, err)
 	}
-}
-
-func ownCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -86,7 +86,11 @@ func (m *Meter) Measure(ctx context.Context, end time.Time, into *report.Report)
 	into.ServerCPUS = math.Round(sum[cpuName]*100) / 100
 	into.Counts = report.Counts{
 		Messages: sum["varve_messages_total"], Syncs: sum["varve_syncs_total"],
-		TableReads: sum["varve_table_reads_total"], TableWrites: sum["varve_table_writes_total"], CPUUs: math.Round(sum[cpuName] * 1e6),
+		TableReads: sum["varve_table_reads_total"], TableWrites: sum["varve_table_writes_total"],
+		Cost: report.Cost{Allocations: sum["go_memstats_mallocs_total"], CPUUs: math.Round(sum[cpuName] * 1e6)},
+	}
+	if seeks, counted := sum["varve_table_seeks_total"]; counted {
+		into.Counts.TableSeeks = &seeks
 	}
 	into.CollectedBytes, into.RecodedBytes = int64(sum[collectedName]), int64(sum[recodedName])
 	into.HandOvers = int64(sum["varve_hand_overs_total"])

@@ -55,3 +55,14 @@ func TestUpkeepsPaceIsThatOfTheWorstServerAtTheEnd(t *testing.T) {
 		t.Errorf("holds is %v with upkeep %v s behind, and the notes are %q", r.Holds, r.UpkeepOverdueS, r.Notes)
 	}
 }
+
+func TestNoSeeksAreToldApartFromSeeksThatAreNotCounted(t *testing.T) {
+	for seeks, counted := range map[string]bool{"varve_table_seeks_total 7\n": true, "": false} {
+		url := serve(t, seeks+"go_memstats_mallocs_total 10\n", seeks+"go_memstats_mallocs_total 35\n")
+		var r report.Report
+		(&Meter{target.Metrics{URLs: []string{url}}, http.DefaultClient}).Measure(t.Context(), time.Now().Add(time.Second), &r)
+		if got := r.Counts; got.Allocations != 25 || (got.TableSeeks != nil) != counted || counted && *got.TableSeeks != 0 {
+			t.Errorf("got %v", got)
+		}
+	}
+}

@@ -74,6 +74,7 @@ func (r *Report) add(part *Report) {
 	r.StartedUnixMs = min(r.StartedUnixMs, part.StartedUnixMs)
 	r.Wrong += part.Wrong
 	r.GeneratorCPUS = round(r.GeneratorCPUS + part.GeneratorCPUS)
+	r.GeneratorAllocations += part.GeneratorAllocations
 	r.ReadBack.Files += part.ReadBack.Files
 	r.ReadBack.Of += part.ReadBack.Of
 	r.ReadBack.Bytes += part.ReadBack.Bytes

@@ -46,10 +46,14 @@ type Report struct {
 	DurationS     float64 `json:"duration_s"`
 	StartedUnixMs int64   `json:"started_unix_ms"`
 	// Parts lists the generators, of PartsInAll, whose work is counted here. They are numbered from 0.
-	Parts         []int    `json:"parts"`
-	PartsInAll    int      `json:"parts_in_all"`
-	GeneratorCPUS float64  `json:"generator_cpu_s"`
-	ReadBack      ReadBack `json:"read_back"`
+	Parts      []int    `json:"parts"`
+	PartsInAll int      `json:"parts_in_all"`
+	ReadBack   ReadBack `json:"read_back"`
+
+	// These are the generators' own costs, the client library's included.
+	GeneratorCPUS        float64 `json:"generator_cpu_s"`
+	GeneratorAllocations uint64  `json:"generator_allocations"`
+	GeneratorPerCommit   Cost    `json:"generator_per_commit"`
 
 	// Health is what the status said each second, if that was watched, and Repair is derived from it.
 	Health []Health `json:"health,omitempty"`
@@ -165,7 +169,9 @@ func (r *Report) Derive() {
 		}
 	}
 	r.CommitsPerS = round(r.CommitsPerS)
-	r.PerCommit = r.Counts.per(r.CommitsPerS * r.DurationS)
+	commits := r.CommitsPerS * r.DurationS
+	r.PerCommit = r.Counts.per(commits)
+	r.GeneratorPerCommit = Cost{float64(r.GeneratorAllocations), r.GeneratorCPUS * 1e6}.per(commits)
 	for i := range r.Seconds {
 		s := &r.Seconds[i]
 		s.Second, s.CommitsPerS = i, 0

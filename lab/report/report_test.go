@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/json"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 )
@@ -143,5 +144,26 @@ func TestRefusedAttemptsAreCountedAcrossGeneratorsAndAreNoMisses(t *testing.T) {
 	}
 	if g := sum.Groups["g"]; g.RefusedAttempts != 5 || int(g.RefusalP50Ms) != 4 || !sum.Holds {
 		t.Fatalf("%d refused attempts, a median of %v ms, and holds is %v", g.RefusedAttempts, g.RefusalP50Ms, sum.Holds)
+	}
+}
+
+func TestCostsOfPartsAreAddedUpAndThenDividedByAllTheCommits(t *testing.T) {
+	part := func(i, commits int, seeks *float64) *Report {
+		r := build(Group{Commits: true}, i, 3, func(record func(due, took time.Duration, result Result)) {
+			for range commits {
+				record(0, time.Millisecond, OK)
+			}
+		})
+		r.GeneratorCPUS, r.GeneratorAllocations, r.Counts = 0.01, 1000, Counts{TableSeeks: seeks, Cost: Cost{Allocations: 5000}}
+		return throughJSON(t, r)
+	}
+	for want, seeks := range map[string][3]*float64{"0.50 of them seeks": {new(100.0), new(50.0), nil}, "seeks not counted": {}} {
+		sum, err := Merge([]*Report{part(0, 30, seeks[0]), part(1, 270, seeks[1]), part(2, 0, seeks[2])})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if sum.GeneratorPerCommit != (Cost{10, 100}) || sum.PerCommit.Allocations != 50 || !strings.Contains(sum.Text(), want) {
+			t.Errorf("got %s", sum.Text())
+		}
 	}
 }

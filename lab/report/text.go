@@ -20,7 +20,7 @@ func (r *Report) Text() string {
 	r.writeGroups(&text)
 	fmt.Fprintf(&text, "\nservers: %.1f s of CPU, %d elections, %d hand-overs, %d bytes collected, %d re-coded, upkeep %.1f s behind; generator: %.1f s of CPU\n",
 		r.ServerCPUS, r.Elections, r.HandOvers, r.CollectedBytes, r.RecodedBytes, r.UpkeepOverdueS, r.GeneratorCPUS)
-	fmt.Fprintf(&text, "each commit: %v\n", r.PerCommit)
+	fmt.Fprintf(&text, "each commit: %v\nand in the generator: %v\n", r.PerCommit, r.GeneratorPerCommit)
 	fmt.Fprintf(&text, "read back: %d of %d paths, %.1f MiB; %d got no answer\n",
 		r.ReadBack.Files, r.ReadBack.Of, float64(r.ReadBack.Bytes)/(1<<20), r.ReadBack.Unread)
 	for _, t := range r.Trials {

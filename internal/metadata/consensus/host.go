@@ -265,6 +265,9 @@ func (h *Host) view(r *replica) (*tables.Reader, error) {
 // TableOperations counts the reads and writes of rows that have reached Pebble.
 func (h *Host) TableOperations() (reads, writes uint64) { return h.db.Operations() }
 
+// TableSeeks counts those of the reads that had to search.
+func (h *Host) TableSeeks() uint64 { return h.db.Seeks() }
+
 // Status is cheap, and does not wake the group. Its slices must not be changed.
 func (h *Host) Status(group uint64) (Status, bool) {
 	r := h.replica(group)

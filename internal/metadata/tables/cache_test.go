@@ -113,3 +113,21 @@ func TestALargePartGetsAFileOfItsOwnAndASmallOneDoesNot(t *testing.T) {
 		t.Fatalf("the files have %q", got)
 	}
 }
+
+func TestAScanOfColdRowsIsOneSeek(t *testing.T) {
+	db := openEmpty(t)
+	thinOut(t, db, 20, 1)
+	age(t, db, 3*keptGenerations, func() {})
+	readsBefore, _ := db.Operations()
+	seeksBefore := db.Seeks()
+	r := db.View(1)
+	c := r.Scan(name(0), name(20))
+	for c.Valid() {
+		c.Next()
+	}
+	c.Close()
+	r.Close()
+	if reads, _ := db.Operations(); reads-readsBefore < 20 || db.Seeks()-seeksBefore != 1 {
+		t.Fatalf("%d reads, of which %d seeks", reads-readsBefore, db.Seeks()-seeksBefore)
+	}
+}

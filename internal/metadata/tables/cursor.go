@@ -194,6 +194,7 @@ func (c *Cursor) moveStored(key []byte, past bool) {
 			limit = c.buffer
 		}
 		if r.reads++; past {
+			r.nexts++
 			state = c.iter.NextWithLimit(limit)
 		} else {
 			state = c.iter.SeekGEWithLimit(r.prefixed(key), limit)

@@ -62,7 +62,7 @@ type DB struct {
 
 	readers atomic.Int64 // the views and batches among those
 
-	reads, writes atomic.Uint64
+	reads, seeks, writes atomic.Uint64
 
 	// sharesLookups has a batch keep one iterator for its lookups. It is a field so that tests can try both ways in any build.
 	sharesLookups bool
@@ -73,6 +73,9 @@ type DB struct {
 
 // Operations counts what has reached Pebble: lookups and cursor moves, and rows put or deleted.
 func (db *DB) Operations() (reads, writes uint64) { return db.reads.Load(), db.writes.Load() }
+
+// Seeks counts those of the reads that had to search Pebble: all but a cursor's steps to its next row.
+func (db *DB) Seeks() uint64 { return db.seeks.Load() }
 
 // Options say where the tables lie and what they may use.
 type Options struct {

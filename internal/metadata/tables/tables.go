@@ -61,8 +61,8 @@ type Reader struct {
 	// dueWork is the Work from which on a view is overdue, or 0. late says that it has been found so.
 	dueWork int
 	late    bool
-	// reads have reached Pebble, and misses are the lookups among them that found nothing.
-	reads, misses uint64
+	// reads have reached Pebble, and misses are the lookups among them that found nothing. nexts are those that took no seek.
+	reads, misses, nexts uint64
 }
 
 // Err returns the first failure of any read or write.
@@ -131,7 +131,11 @@ func (r *Reader) Close() {
 		r.own.reset()
 		r.db.scratch.Put(r.own)
 	}
-	if r.db.reads.Add(r.reads); r.misses > 0 {
+	if r.reads > 0 {
+		r.db.reads.Add(r.reads)
+		r.db.seeks.Add(r.reads - r.nexts)
+	}
+	if r.misses > 0 {
 		r.rows.missed(int64(r.misses))
 	}
 	r.db.readers.Add(-1)
