@@ -160,7 +160,7 @@ func TestAClusterIsSetUpFromATokenWithTheOperatorsCertificate(t *testing.T) {
 			t.Errorf("a stranger's GET at %s gets %s", host, response.Status)
 		}
 	}
-	if message := status("").Fails(t, client.Unavailable); !strings.Contains(message, "certificate") {
+	if message := status("").Fails(t, client.Invalid); !strings.Contains(message, "certificate") {
 		t.Errorf("a client that expects the cluster's own certificate is told: %s", message)
 	}
 	token, err := os.ReadFile(in("token"))
