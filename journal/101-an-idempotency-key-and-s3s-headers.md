@@ -19,3 +19,5 @@ The fault that the two fields cover is a wrong "replayed". They replace nothing,
 Nor `mtime`, since a job that runs again writes its files again; nor the ETag and checksums, which follow from the bytes and from the SDK's defaults.
 
 **Tests.** `TestAKeyComparesTheHeadersThatEachPathEndsWith`, `TestATrueRepeatIsReplayedAcrossTheRiseFromLevelZero`, and `door` in `test/s3`. The seeded model's repeated jobs now draw such headers.
+
+**A slip in the model.** It draws some commits from earlier ones, so seed 4033 sent a write with such headers again as a plain commit with a key, and the machine did not count them. No door makes that entry: the S3 door refuses idempotency keys, and a native put is marked. The model now drops the headers when it reuses a change.

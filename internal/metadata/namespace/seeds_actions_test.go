@@ -179,7 +179,14 @@ func (s *sim) drawChange(tree files) *pb.Change {
 // drawChanges sometimes repeats an earlier request's, as a job that runs again would.
 func (s *sim) drawChanges(tree files) (changes []*pb.Change) {
 	if earlier := s.log[len(s.log)-1-s.IntN(min(len(s.log), 12))].command.GetCommit().GetChanges(); len(earlier) > 0 && len(earlier) < MaxPieceChanges && s.oneIn(3) {
-		return earlier
+		for _, change := range earlier {
+			if change.Object != nil {
+				change = change.CloneVT()
+				change.Object = nil // The S3 door takes no idempotency key, so only a long transaction has both.
+			}
+			changes = append(changes, change)
+		}
+		return changes
 	}
 	for range oneOf(s, 1, 1, 1, 2, 2, 3, 5) {
 		change := s.drawChange(tree)
