@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
@@ -64,7 +64,7 @@ type member struct {
 	// done is closed once these are set. With neither a result nor an error, the log has not tried it.
 	done   chan struct{}
 	result *pb.Result
-	doubt  meta.Doubt
+	doubt  route.Doubt
 	err    error
 }
 
@@ -228,7 +228,7 @@ func (e *entry) propose(g *Gateway) {
 	}
 	command := &pb.Command{Op: &pb.Command_Batch{Batch: batch}}
 	answered := g.leases.Attach(e.ns, command)
-	g.meta.Start(e.ns, command, g.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt meta.Doubt, err error) {
+	g.meta.Start(e.ns, command, g.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt route.Doubt, err error) {
 		answered(result)
 		for i, m := range e.members {
 			if m.doubt, m.err = doubt, errs.Copy(err); i < len(result.Results) {
@@ -267,7 +267,7 @@ func (p *Publish) commitInBatch(r *request, options *varvepb.CommitOptions) (*pb
 		m.upload = p.upload
 	}
 	p.g.batches.commit(m)
-	r.doubt = m.doubt || meta.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
+	r.doubt = m.doubt || route.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
 	// A leader that is short of room refuses a whole batch for one commit that adds a file, and would take a deletion by itself.
 	if errs.Is(m.err, errs.Full) && !slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.GetDelete() == nil }) {
 		return nil, nil

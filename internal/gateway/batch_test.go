@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -92,7 +92,7 @@ func TestPublishesWhoseBatchTheGateRefusesSucceedByThemselves(t *testing.T) {
 	// The lease under which the batch will write its pack ends, and the gateway does not know.
 	lease := members[0].upload.lease.NextPack().Lease
 	r.inOneBatch(members, func() {
-		_, err := r.meta.Propose(t.Context(), members[0].ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease}}}, new(meta.Doubt))
+		_, err := r.meta.Propose(t.Context(), members[0].ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease}}}, new(route.Doubt))
 		must(t, err)
 	})
 	for _, s := range members {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -167,14 +167,14 @@ func (g *grounds) join(other grounds) {
 
 // evidence lets a commit that has to wait ask again, also about new packs whose stores have just answered. Those need then only be
 // readable, as they would have to be a moment after the commit: the leader that it waits for has often died with one of their shards.
-func (g *Gateway) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds) *meta.Evidence {
+func (g *Gateway) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds) *route.Evidence {
 	if len(on.references) == 0 {
 		if len(written) == 0 {
 			return nil
 		}
 		on.heard = time.Now()
 	}
-	return &meta.Evidence{Heard: on.heard, Holds: func(ctx context.Context) bool {
+	return &route.Evidence{Heard: on.heard, Holds: func(ctx context.Context) bool {
 		for _, asked := range on.references {
 			// If they have become many, other commits have just had the stores read the rest.
 			unconfirmed, many, err := g.asker.Few(ctx, ns, asked)

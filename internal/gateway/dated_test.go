@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -21,14 +21,14 @@ func TestCommitsThatOverlapHaveTheirTimesInTheOrderOfTheirVersions(t *testing.T)
 	var senders sync.WaitGroup
 	for node := uint32(1); node <= stores; node++ {
 		senders.Go(func() {
-			client, commit := meta.NewClient(r.mesh.Net(node), r.maps), &pb.Commit{}
+			client, commit := route.NewClient(r.mesh.Net(node), r.maps), &pb.Commit{}
 			for i := range 1 + node%2*400 {
 				commit.Changes = append(commit.Changes, &pb.Change{Change: putOf(fmt.Sprint(node, "/", i))})
 			}
 			for range 40 {
 				id := &varvepb.RequestId{BirthMs: 1, Nonce: []byte(rand.Text()[:namespace.NonceBytes])}
 				// One that is refused makes no version.
-				_, _ = client.Propose(t.Context(), ns, &pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}}, new(meta.Doubt))
+				_, _ = client.Propose(t.Context(), ns, &pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}}, new(route.Doubt))
 			}
 		})
 	}

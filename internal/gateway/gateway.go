@@ -20,7 +20,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
@@ -44,7 +44,7 @@ const (
 type Config struct {
 	Net  *transport.Net
 	Maps *cluster.Cache
-	Meta *meta.Client
+	Meta *route.Client
 	// SmallCluster, if not 0, is the number of stores whose suggested protection is the default of new namespaces.
 	SmallCluster int
 	// MemoryBytes bounds what requests in flight may hold. 0 means DefaultMemoryBytes.
@@ -68,7 +68,7 @@ type Config struct {
 type Gateway struct {
 	net       *transport.Net
 	maps      *cluster.Cache
-	meta      *meta.Client
+	meta      *route.Client
 	packs     *packs.Packs
 	asker     confirm.Asker
 	leases    *leases.Keeper
@@ -189,7 +189,7 @@ func (g *Gateway) lookupFresh(ctx context.Context, name string) (*clusterpb.Name
 		return nil, err
 	}
 	if ns := g.maps.Map().Namespace(name); ns != nil {
-		return ns, meta.Permitted(ctx)
+		return ns, route.Permitted(ctx)
 	}
 	return nil, errs.New(errs.NotFound, "there is no namespace %q", name)
 }

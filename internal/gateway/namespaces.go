@@ -13,8 +13,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -36,7 +36,7 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	if _, err := g.meta.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	if err := meta.Permitted(ctx); err != nil {
+	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
 	stores := 0
@@ -98,7 +98,7 @@ func (g *Gateway) ListNamespaces(ctx context.Context, _ *varvepb.ListNamespacesR
 	if _, err := g.meta.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	if err := meta.Permitted(ctx); err != nil {
+	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
 	list := &varvepb.ListNamespacesResponse{}
@@ -150,7 +150,7 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	if ns, err = g.keepTo(ctx, ns); err != nil {
 		return nil, err
 	}
-	var doubt meta.Doubt
+	var doubt route.Doubt
 	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty, IfNoHistory: r.IfNoHistory, Turn: turn}}}, &doubt)
 	if err == nil && sealed.Error != nil {
 		err = sealed.Error

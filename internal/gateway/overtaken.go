@@ -8,8 +8,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -87,7 +87,7 @@ func (p *Publish) readHead() (uint64, error) {
 
 // readLease is nil for a transaction that has ended. That is left to the log, which may have the request's answer.
 func (p *Publish) readLease() (*pb.Lease, error) {
-	result, err := p.g.meta.Propose(p.ctx, p.ns, &pb.Command{Op: &pb.Command_Renew{Renew: &pb.Renew{Transaction: p.to.Transaction}}}, new(meta.Doubt))
+	result, err := p.g.meta.Propose(p.ctx, p.ns, &pb.Command{Op: &pb.Command_Renew{Renew: &pb.Renew{Transaction: p.to.Transaction}}}, new(route.Doubt))
 	return result.GetLease(), p.g.checkSuccessor(p.ctx, p.ns, err)
 }
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -57,9 +57,9 @@ type request struct {
 	askable bool
 	// writeName, if its client gives one, outlasts the ID.
 	writeName []byte
-	doubt     meta.Doubt
+	doubt     route.Doubt
 	// evidence is what the command that it proposes rests on, or nil.
-	evidence *meta.Evidence
+	evidence *route.Evidence
 }
 
 // newRequest checks the ID that a request came with, or makes one up.

@@ -16,8 +16,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -39,7 +40,7 @@ type rig struct {
 	disks map[uint32]*store.Store
 	dirs  map[uint32]string
 	// metaServers are by node too.
-	metaServers map[uint32]*meta.Server
+	metaServers map[uint32]*host.Server
 }
 
 func newRig(t *testing.T, settings *varvepb.Settings, leaseLife time.Duration) *rig {
@@ -52,7 +53,7 @@ func newRigOn(t *testing.T, storeFS vfs.FS, settings *varvepb.Settings, leaseLif
 	must(t, err)
 	ns := &clusterpb.Namespace{Id: 1 << 40, Name: tiles, FirstSettings: settings, Epoch: 1}
 	first := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1, Namespaces: []*clusterpb.Namespace{ns}}
-	disks, dirs, servers := map[uint32]*store.Store{}, map[uint32]string{}, map[uint32]*meta.Server{}
+	disks, dirs, servers := map[uint32]*store.Store{}, map[uint32]string{}, map[uint32]*host.Server{}
 	for id := uint32(1); id < gatewayNode; id++ {
 		first.Nodes = append(first.Nodes, &clusterpb.Node{
 			Id: id, Name: fmt.Sprint(id), Zone: fmt.Sprint(id % 4), Store: id <= stores, Incarnation: 1, FreeBytes: 1 << 40, Epoch: 1,
@@ -66,20 +67,20 @@ func newRigOn(t *testing.T, storeFS vfs.FS, settings *varvepb.Settings, leaseLif
 			role, disks[id] = s, s
 		} else {
 			ns.Founders = append(ns.Founders, uint64(consensus.NewReplicaID(mesh.Net(id).Self(), 1)))
-			servers[id], err = meta.Open(meta.Config{FS: vfs.NewMem(), Dir: "meta", Net: mesh.Net(id), Maps: maps, Log: log, MaxLogBytes: 64 << 20})
+			servers[id], err = host.Open(host.Config{FS: vfs.NewMem(), Dir: "meta", Net: mesh.Net(id), Maps: maps, Log: log, MaxLogBytes: 64 << 20})
 			must(t, err)
 			role = servers[id]
 		}
 		t.Cleanup(func() { _ = role.Close() })
 	}
 	for id, server := range servers {
-		t.Cleanup(confirm.Start(mesh.Net(id), maps, meta.NewClient(mesh.Net(id), maps), server).Close)
+		t.Cleanup(confirm.Start(mesh.Net(id), maps, route.NewClient(mesh.Net(id), maps), server).Close)
 	}
 	ns.Replicas = ns.Founders
 	maps.Merge(first)
 	net := mesh.Net(gatewayNode)
 	spool := &Spool{FS: vfs.Default, Path: filepath.Join(t.TempDir(), "spool")}
-	g := New(Config{Net: net, Maps: maps, Meta: meta.NewClient(net, maps), Spool: spool, LeaseLife: leaseLife, Log: log})
+	g := New(Config{Net: net, Maps: maps, Meta: route.NewClient(net, maps), Spool: spool, LeaseLife: leaseLife, Log: log})
 	t.Cleanup(g.Close)
 	return &rig{g, t, mesh, disks, dirs, servers}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -134,7 +134,7 @@ func (r *rig) writeWithoutEnd(gateways int) {
 			l, err := keeper.Acquire(ctx, ns)
 			if err == nil {
 				defer l.Release()
-				_, err = keeper.Propose(ctx, ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{}}}, new(meta.Doubt))
+				_, err = keeper.Propose(ctx, ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{}}}, new(route.Doubt))
 			}
 			return err
 		}

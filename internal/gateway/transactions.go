@@ -8,8 +8,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -58,7 +58,7 @@ func (g *Gateway) AbortTransaction(ctx context.Context, r *varvepb.TransactionRe
 	if err != nil {
 		return nil, err
 	}
-	var doubt meta.Doubt
+	var doubt route.Doubt
 	result, err := g.meta.Propose(ctx, ns, command, &doubt)
 	switch {
 	case err != nil && bool(doubt):
@@ -117,7 +117,7 @@ func (g *Gateway) IsBranch(ctx context.Context, name, ref string) (bool, error) 
 
 // harmless proposes a command that leaves nobody in doubt, however often it is applied.
 func (g *Gateway) harmless(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command) (*pb.Result, error) {
-	result, err := g.meta.Propose(ctx, ns, command, new(meta.Doubt))
+	result, err := g.meta.Propose(ctx, ns, command, new(route.Doubt))
 	if err == nil && result.Error != nil {
 		err = g.checkSuccessor(ctx, ns, result.Error)
 	}

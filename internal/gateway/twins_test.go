@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -50,7 +50,7 @@ func TestTwinsInOneBatchApplyOnce(t *testing.T) {
 				return len(b.waiting) == len(outcomes)
 			})
 			if refused {
-				_, err := r.meta.Propose(t.Context(), ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease}}}, new(meta.Doubt))
+				_, err := r.meta.Propose(t.Context(), ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease}}}, new(route.Doubt))
 				must(t, err)
 			}
 			b.onBeat()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -75,7 +75,7 @@ func TestAnUploadThatIsLostAfterTheStoresLastAnswerReadsAsDamaged(t *testing.T) 
 	must(t, err)
 	r.eventually("the stores vouch for the upload", func() bool { return p.confirmUploads(piece.Packs) == nil })
 	r.removeCopies(data)
-	result, err := r.meta.Propose(t.Context(), p.ns, &pb.Command{Request: request.id, Op: &pb.Command_Commit{Commit: piece}}, new(meta.Doubt))
+	result, err := r.meta.Propose(t.Context(), p.ns, &pb.Command{Request: request.id, Op: &pb.Command_Commit{Commit: piece}}, new(route.Doubt))
 	must(t, err)
 	// The guarantees end here (docs/guarantees.md).
 	if result.Error != nil || !r.wantSoundOrDamaged("a", data) {

@@ -63,7 +63,7 @@ type Config struct {
 	MaxLogBytes int64
 	Tick        time.Duration
 	LeaseLife   time.Duration
-	// ReadPatience is that of meta.Server.Rebuild.
+	// ReadPatience is that of host.Server.Rebuild.
 	ReadPatience time.Duration
 	// Beat is how long a busy gateway gathers small publishes; 0 means gateway.DefaultBeat. A leader gathers for half as long.
 	Beat time.Duration
@@ -73,7 +73,7 @@ type Config struct {
 	// shard rests in the trash. 0 means an hour.
 	TransactionLife time.Duration
 	TrashFor        time.Duration
-	// NameRest is that of meta.Config.
+	// NameRest is that of host.Config.
 	NameRest time.Duration
 	// CompareEvery is how often replicas compare digests, and the log and tables are scrubbed. 0 means 6 hours.
 	CompareEvery time.Duration

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -28,7 +28,7 @@ func TestAnEarlierIncarnationsFolderIsNotDeletedOnTheMapsWord(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		n.discardFormer(ctx, meta.NewClient(nil, maps), maps, self)
+		n.discardFormer(ctx, route.NewClient(nil, maps), maps, self)
 		if _, err := n.FS.Stat(folder); err != nil {
 			t.Errorf("no replica of the root was heard, and the folder is gone: %v", err)
 		}

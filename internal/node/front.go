@@ -23,7 +23,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
 	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -56,7 +56,7 @@ type front struct {
 // running is what a member serves with.
 type running struct {
 	manager *replicas.Manager // nil without the meta role
-	server  *meta.Server      // likewise
+	server  *host.Server      // likewise
 	member  *membership.Member
 	parts   membership.Parts
 	upkeep  *collect.Upkeep

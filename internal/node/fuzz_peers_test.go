@@ -19,7 +19,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -78,7 +78,7 @@ func (y *yard) stranger(t *testing.T) *stranger {
 	t.Cleanup(s.net.Close)
 	maps.Merge(membership.NewGreeter(y.dial).GreetAll(t.Context(), []string{"n1:1"}, &membershippb.Greeting{ClusterId: y.id})[0].GetDelta())
 	s.m, s.ns = maps.Map(), maps.Map().Namespace("tiles")
-	answer, _, err := meta.NewClient(s.net, maps).Query(t.Context(), s.ns, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "a", Length: 1}}})
+	answer, _, err := route.NewClient(s.net, maps).Query(t.Context(), s.ns, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "a", Length: 1}}})
 	check(t, err)
 	s.place = answer.Located.Places[0]
 	return s

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 )
 
@@ -52,7 +52,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	port := sharePort(config.Listener)
 	defer port.close()
 	var rolledBack *membership.RolledBack
-	withdrawals := new(meta.Withdrawals)
+	withdrawals := new(host.Withdrawals)
 	for renewals, resumed, served := 0, false, false; ; renewals++ {
 		n := &node{Config: config, syncs: &rollback.Syncs{FS: config.FS}, rolledBack: rolledBack, resumed: resumed, withdrawals: withdrawals}
 		n.storeFS, n.metaFS = watchFS(n.syncs), watchFS(n.syncs)
@@ -60,7 +60,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		err := n.run(ctx)
 		resumed, served = n.resumable, served || n.served
 		found, renew := errors.AsType[membership.RolledBack](err)
-		if (errors.Is(err, meta.ErrSetAside) || errors.Is(err, meta.ErrReadable) || errors.Is(err, errDiskBack)) && !renew {
+		if (errors.Is(err, host.ErrSetAside) || errors.Is(err, host.ErrReadable) || errors.Is(err, errDiskBack)) && !renew {
 			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen.
 			if rolledBack, renewals = nil, renewals-1; ctx.Err() != nil {
 				return nil

@@ -30,7 +30,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
@@ -50,12 +51,12 @@ type node struct {
 	record  *clusterpb.Node
 	members membership.Config
 	store   *store.Store
-	server  *meta.Server
+	server  *host.Server
 	manager *replicas.Manager
 	// host is set once the meta role is open. The transport, which is older, reads it.
 	host atomic.Pointer[consensus.Host]
 	// owing is server, for the measures of the disk, which are older too.
-	owing atomic.Pointer[meta.Server]
+	owing atomic.Pointer[host.Server]
 	// syncs is the FS of the roles.
 	syncs   *rollback.Syncs
 	witness *rollback.Witness
@@ -70,7 +71,7 @@ type node struct {
 	// resumable says that this life's replicas were stopped by a hang and forgot nothing, and resumed that the last one's were.
 	resumable, resumed bool
 	// withdrawals are shared by all lives.
-	withdrawals *meta.Withdrawals
+	withdrawals *host.Withdrawals
 	// served says that the life has got as far as serving, and stopping that it ends because it was asked to.
 	served, stopping bool
 	// closers run last to first.
@@ -276,7 +277,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	})
 	// The Net closes before the meta role, so that no handler runs on what has been closed.
 	defer n.onClose(func() error { parts.Net.Close(); return nil })
-	parts.Meta = meta.NewClient(parts.Net, parts.Maps)
+	parts.Meta = route.NewClient(parts.Net, parts.Maps)
 	if err := n.openWitness(parts); err != nil {
 		return parts, err
 	}
@@ -285,7 +286,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		parts.FreeBytes, parts.StoreDead = unhung(n.store.FreeBytes), n.store.Dead
 	}
 	if n.record.Meta {
-		server, err := meta.Open(meta.Config{
+		server, err := host.Open(host.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,

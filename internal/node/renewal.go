@@ -17,7 +17,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
@@ -78,7 +78,7 @@ func (n *node) setAside(identity *membershippb.Identity) error {
 }
 
 // discardFormer deletes what was set aside, once every group has replaced the replica that it had there.
-func (n *node) discardFormer(ctx context.Context, root *meta.Client, maps *cluster.Cache, self transport.Peer) {
+func (n *node) discardFormer(ctx context.Context, root *route.Client, maps *cluster.Cache, self transport.Peer) {
 	names, _ := n.FS.List(n.Dir) // What is missed now is found at the next start.
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, formerMeta) })
 	for changed := maps.Changed(); len(names) > 0 && listsFormer(maps.Map(), self); changed = maps.Changed() {

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
@@ -64,7 +64,7 @@ func TestARemovalThatTheRootWouldRefuseIsRefusedBeforeItDoesWithoutTheNode(t *te
 	gone, damaged, via := o.voters[0], o.voters[1], o.voters[2]
 	disks := o.end(true, damaged)
 	net, maps := o.linkFromOutside(via)
-	root := meta.NewClient(net, maps)
+	root := route.NewClient(net, maps)
 	o.await("the root gives leave", func() bool {
 		_, _ = root.Refresh(t.Context())
 		record := maps.Map().NodeNamed(damaged)

@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -35,7 +35,7 @@ type Peer struct {
 	Net     *transport.Net
 	cluster *Cluster
 	maps    *cluster.Cache
-	meta    *meta.Client
+	meta    *route.Client
 	stores  *store.Client
 }
 
@@ -64,7 +64,7 @@ func (c *Cluster) Peer() *Peer {
 		Address: membership.NewAddresses(p.maps).Lookup, Dial: AsNode().Dial(nil),
 	})
 	c.t.Cleanup(p.Net.Close)
-	p.meta, p.stores = meta.NewClient(p.Net, p.maps), store.NewClient(p.Net)
+	p.meta, p.stores = route.NewClient(p.Net, p.maps), store.NewClient(p.Net)
 	return p
 }
 
@@ -108,7 +108,7 @@ func (p *Peer) AwaitReplica(namespace uint64, node string) {
 // Propose puts a command into a namespace's log.
 func (p *Peer) Propose(namespace uint64, command *pb.Command) *pb.Result {
 	p.t.Helper()
-	result, err := p.meta.Propose(p.t.Context(), p.Namespace(namespace), command, new(meta.Doubt))
+	result, err := p.meta.Propose(p.t.Context(), p.Namespace(namespace), command, new(route.Doubt))
 	p.cluster.must(err)
 	return result
 }

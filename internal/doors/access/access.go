@@ -18,7 +18,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -35,7 +35,7 @@ const (
 	Admin = varvepb.Right_ADMIN
 )
 
-// RootGroup is the root group, as meta.Client reaches it.
+// RootGroup is the root group, as route.Client reaches it.
 type RootGroup interface {
 	Root(context.Context, *clusterpb.Command) (*clusterpb.Result, error)
 	Refresh(context.Context) (leader uint32, err error)
@@ -154,7 +154,7 @@ func (c Caller) Context(ctx context.Context) context.Context { return gateway.Wi
 
 // While returns the context for an order that the root must be asked about. It is obeyed only if `allowed` still passes then.
 func While(ctx context.Context, allowed func() error) context.Context {
-	return meta.WithPermit(ctx, allowed)
+	return route.WithPermit(ctx, allowed)
 }
 
 // Has reports whether the caller's own key has a right, by what this node knows now.

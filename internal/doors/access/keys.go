@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -159,7 +159,7 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 	for range maxRaces {
 		m, err := g.refresh(ctx)
 		if err != nil {
-			return nil, meta.Doubt(refused != nil).Explain(err)
+			return nil, route.Doubt(refused != nil).Explain(err)
 		}
 		key, err := want(m)
 		switch {
@@ -193,7 +193,7 @@ func (g *Guard) refresh(ctx context.Context) (*cluster.Map, error) {
 		return nil, err
 	}
 	m := g.maps.Map()
-	return m, meta.Permitted(ctx)
+	return m, route.Permitted(ctx)
 }
 
 func (g *Guard) describe(key *clusterpb.Key) *varvepb.Key {

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -142,7 +142,7 @@ func TestALateOrderGivesNoRightInASuccessorUntilItIsGivenAnew(t *testing.T) {
 func TestTheOwnerOfADeletedNamespaceCannotMakeItsSuccessorPublic(t *testing.T) {
 	r := newRacedRoot(t, 2)
 	owned := r.id
-	ctx := meta.WithPermit(t.Context(), func() error {
+	ctx := route.WithPermit(t.Context(), func() error {
 		defer r.called()
 		if r.id != owned {
 			return errs.New(errs.Denied, "it is another's")

@@ -19,7 +19,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/gateway"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -49,8 +49,8 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 	}
 	// From here on the request needs both rights, wherever it is judged again.
 	ctx := r.ctx
-	r.ctx = access.While(ctx, func() error { return cmp.Or(meta.Permitted(ctx), r.caller.MayRead(ctx, s.namespace, s.ref)) })
-	if err := meta.Permitted(r.ctx); err != nil {
+	r.ctx = access.While(ctx, func() error { return cmp.Or(route.Permitted(ctx), r.caller.MayRead(ctx, s.namespace, s.ref)) })
+	if err := route.Permitted(r.ctx); err != nil {
 		return nil, err
 	}
 	if s.Download, err = r.openVersion(r.gateway.Peek, s.address(detail), versionID); err != nil {

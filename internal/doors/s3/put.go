@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/gateway"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -53,7 +53,7 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 		}
 	}
 	// The key may have been revoked while the body came, or have lost the source of a copy.
-	if err := cmp.Or(r.caller.May(r.ctx, access.Write, r.namespace), meta.Permitted(r.ctx)); err != nil {
+	if err := cmp.Or(r.caller.May(r.ctx, access.Write, r.namespace), route.Permitted(r.ctx)); err != nil {
 		return 0, err
 	}
 	if to.Attempt != nil && r.keep != nil {

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -74,7 +74,7 @@ func (c census) query() *pb.Query {
 // suspects returns the nodes that are down, have crashed or had another disk, or are to be taken as down (nil means none are).
 func suspects(m *cluster.Map, takenAsDown func(node uint32) bool) (stores []*pb.Store) {
 	for _, node := range m.Nodes() {
-		store := meta.StoreOf(node)
+		store := route.StoreOf(node)
 		if store.Down = store.Down || takenAsDown != nil && takenAsDown(node.Id); store.Down || node.Incarnation > 1 || node.Crashes > 0 {
 			stores = append(stores, store)
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -49,13 +49,13 @@ func (f *Fleet) freshMember(ctx context.Context, name string) (*cluster.Map, *cl
 	}
 	m := f.maps.Map()
 	node, err := member(m, name)
-	return m, node, cmp.Or(meta.Permitted(ctx), err)
+	return m, node, cmp.Or(route.Permitted(ctx), err)
 }
 
 // order sends the root a command that names the records which it was decided on. If these have changed, the request
 // must be judged anew. Whether it was applied is then unknown, since the change may be that of an earlier copy.
 func (f *Fleet) order(ctx context.Context, command *clusterpb.Command) error {
-	if err := meta.Permitted(ctx); err != nil {
+	if err := route.Permitted(ctx); err != nil {
 		return err
 	}
 	_, err := f.meta.Root(ctx, command)

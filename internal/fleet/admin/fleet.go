@@ -17,7 +17,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -32,14 +32,14 @@ const (
 type Fleet struct {
 	net       *transport.Net
 	maps      *cluster.Cache
-	meta      *meta.Client
+	meta      *route.Client
 	silences  *silences
 	soundings soundings
 	turns     sync.Map // readers → *semaphore.Weighted
 }
 
 // New returns a Fleet, which needs no closing. downAfter is how long a node may be silent before it is marked down.
-func New(net *transport.Net, maps *cluster.Cache, client *meta.Client, downAfter time.Duration) *Fleet {
+func New(net *transport.Net, maps *cluster.Cache, client *route.Client, downAfter time.Duration) *Fleet {
 	return &Fleet{net: net, maps: maps, meta: client, silences: &silences{tooLong: 3 * downAfter}, soundings: soundings{patience: soundingPatience}}
 }
 
@@ -54,7 +54,7 @@ func (f *Fleet) refresh(ctx context.Context) (m *cluster.Map, leader uint32, err
 // ListNodes describes the members. While the root does not answer, what it says may be old, but a node that is silent is not called up.
 func (f *Fleet) ListNodes(ctx context.Context, _ *varvepb.ListNodesRequest) (*varvepb.ListNodesResponse, error) {
 	m, _, rootErr := f.refresh(ctx)
-	if err := meta.Permitted(ctx); err != nil {
+	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
 	members := m.Members()

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -20,7 +20,7 @@ const cannotSay = "these namespaces cannot say whether their packs need it"
 // very node under rule 8.
 func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*varvepb.RemoveNodeResponse, error) {
 	m, _, rootErr := f.refresh(ctx)
-	if err := meta.Permitted(ctx); err != nil {
+	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
 	if now := m.NodeNamed(r.Name); r.Incarnation != 0 && now.GetIncarnation() > r.Incarnation {

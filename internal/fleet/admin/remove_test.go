@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -22,9 +22,9 @@ func TestARemovalThatIsRefusedAfterTheRootWasToldNotToWaitIsUnknown(t *testing.T
 		reply(nil, nil)
 	})
 	net := r.mesh.Net(gateway)
-	fleet := New(net, r.maps, meta.NewClient(net, r.maps), time.Minute)
+	fleet := New(net, r.maps, route.NewClient(net, r.maps), time.Minute)
 	// The root is silent until the request has found it so, and the caller's key is revoked once the word is given.
-	ctx := meta.WithPermit(t.Context(), func() error {
+	ctx := route.WithPermit(t.Context(), func() error {
 		if r.mesh.Heal(headNode); told.Load() {
 			return errs.New(errs.Denied, "the key is revoked")
 		}

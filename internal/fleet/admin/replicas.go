@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
 
@@ -25,36 +25,36 @@ const (
 
 // Serve has a node say what its replicas are fit for, and give its report, to which is added what is wrong with them.
 // The server is nil without the meta role. storeInDoubt says whether its store may lack shards that nobody has been told of.
-func Serve(net *transport.Net, server *meta.Server, storeInDoubt func() bool, report func() *fleetpb.Report) {
-	var host *consensus.Host
+func Serve(net *transport.Net, server *host.Server, storeInDoubt func() bool, report func() *fleetpb.Report) {
+	var groups *consensus.Host
 	if server != nil {
-		host = server.Host()
+		groups = server.Host()
 	}
 	low := func() bool { return server != nil && server.LowOnRoom(net.Self().Node) }
 	net.Handle(kindReplicas, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if reply != nil {
-			replicas := replicasOf(host)
+			replicas := replicasOf(groups)
 			replicas.StoreInDoubt, replicas.MetaLow = storeInDoubt(), low()
 			reply(replicas, nil)
 		}
 	})
 	net.Handle(kindReport, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if reply != nil {
-			said := withSoundness(report(), host)
+			said := withSoundness(report(), groups)
 			said.MetaLow = low()
 			reply(said, nil)
 		}
 	})
 }
 
-func replicasOf(host *consensus.Host) *fleetpb.Replicas {
+func replicasOf(groups *consensus.Host) *fleetpb.Replicas {
 	replicas := &fleetpb.Replicas{}
-	if host == nil {
+	if groups == nil {
 		return replicas
 	}
-	replicas.MetaFull = host.DiskFull()
-	for _, group := range host.Groups() {
-		status, held := host.Status(group)
+	replicas.MetaFull = groups.DiskFull()
+	for _, group := range groups.Groups() {
+		status, held := groups.Status(group)
 		if !held || status.Stopped != nil || status.Recovering {
 			continue
 		}
@@ -162,15 +162,15 @@ func (t turnout) keepsRoom(group uint64, leaves func(node uint32) bool) bool {
 
 // HandOver gives the groups that a node leads to other voters, so that its stop costs them no election.
 // It returns once it leads none that has an heir, or ctx has ended.
-func HandOver(ctx context.Context, server *meta.Server) {
-	host := server.Host()
-	host.Retire()
+func HandOver(ctx context.Context, server *host.Server) {
+	groups := server.Host()
+	groups.Retire()
 	ticker := time.NewTicker(handOverPause)
 	defer ticker.Stop()
 	for pauses := 0; ; pauses++ {
 		leads := false
-		for _, group := range host.Groups() {
-			status, _ := host.Status(group)
+		for _, group := range groups.Groups() {
+			status, _ := groups.Status(group)
 			heirs := slices.DeleteFunc(slices.Clone(status.CaughtUp), func(id consensus.ReplicaID) bool {
 				return id == status.Self || !slices.Contains(status.Voters, id)
 			})
@@ -178,7 +178,7 @@ func HandOver(ctx context.Context, server *meta.Server) {
 				heirs = roomy
 			}
 			if leads = leads || len(heirs) > 0; len(heirs) > 0 && pauses%pausesPerHeir == 0 {
-				host.Transfer(group, heirs[(group+uint64(pauses/pausesPerHeir))%uint64(len(heirs))])
+				groups.Transfer(group, heirs[(group+uint64(pauses/pausesPerHeir))%uint64(len(heirs))])
 			}
 		}
 		if !leads {

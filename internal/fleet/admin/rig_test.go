@@ -18,7 +18,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -43,7 +44,7 @@ type rig struct {
 	gateway *gateway.Gateway
 	stores  map[uint32]*store.Store
 	ns      *clusterpb.Namespace
-	server  *meta.Server
+	server  *host.Server
 	// onRead, if set, comes before each of a store's reads of a segment.
 	onRead atomic.Pointer[func(node uint32)]
 }
@@ -64,8 +65,8 @@ func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 	t.Parallel()
 	mesh, maps, log := transporttest.New(t, lastNode+more), cluster.NewCache(), slog.New(slog.DiscardHandler)
 	net := mesh.Net(headNode)
-	r := &rig{Fleet: New(net, maps, meta.NewClient(net, maps), time.Minute), t: t, mesh: mesh, stores: map[uint32]*store.Store{}}
-	server, err := meta.Open(meta.Config{FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: 4 << 20})
+	r := &rig{Fleet: New(net, maps, route.NewClient(net, maps), time.Minute), t: t, mesh: mesh, stores: map[uint32]*store.Store{}}
+	server, err := host.Open(host.Config{FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: 4 << 20})
 	must(t, err)
 	t.Cleanup(func() { _ = server.Close() })
 	r.server = server
@@ -136,7 +137,7 @@ func (r *rig) read(path string) error {
 
 func (r *rig) propose(command *pb.Command) *pb.Result {
 	r.t.Helper()
-	result, err := r.meta.Propose(r.t.Context(), r.ns, command, new(meta.Doubt))
+	result, err := r.meta.Propose(r.t.Context(), r.ns, command, new(route.Doubt))
 	if must(r.t, err); result.Error != nil {
 		r.t.Fatal(result.Error)
 	}

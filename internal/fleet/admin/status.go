@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -36,7 +36,7 @@ type report struct {
 func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.StatusResponse, error) {
 	reports := inBackground(func() nodeReports { return f.askReports(f.maps.Map()) })
 	m, leader, rootErr := f.refresh(ctx)
-	if err := meta.Permitted(ctx); err != nil {
+	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
 	waits := inBackground(func() []rollback.Wait { return f.askWaits(ctx, m, rootErr == nil) })

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -25,7 +25,7 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 		return nil, errs.New(errs.Invalid, "name the nodes that are to be stopped")
 	}
 	m, _, rootErr := f.refresh(ctx)
-	if err := meta.Permitted(ctx); err != nil {
+	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
 	stopping := map[uint32]bool{}
@@ -119,7 +119,7 @@ func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces
 	for _, node := range filter(m.Nodes(), func(node *clusterpb.Node) bool { return inDoubt[node.Id] }) {
 		i := slices.IndexFunc(then.suspects, func(store *pb.Store) bool { return store.Node == node.Id })
 		if i < 0 {
-			i, then.suspects = len(then.suspects), append(then.suspects, meta.StoreOf(node))
+			i, then.suspects = len(then.suspects), append(then.suspects, route.StoreOf(node))
 		}
 		then.suspects[i].Crashes++
 	}

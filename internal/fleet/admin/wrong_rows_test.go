@@ -13,8 +13,9 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
@@ -39,7 +40,7 @@ type oddRig struct {
 	*rig
 	compareEvery time.Duration
 	disks        map[uint32]vfs.FS
-	servers      map[uint32]*meta.Server
+	servers      map[uint32]*host.Server
 	odd          uint32
 	pack         *blockpb.Pack
 }
@@ -60,7 +61,7 @@ func newOddRigWithout(t *testing.T, compareEvery time.Duration, table string) *o
 }
 
 func newSpoiledRig(t *testing.T, compareEvery time.Duration, spoil func(*tables.Reader, *tables.Batch)) *oddRig {
-	r := &oddRig{compareEvery: compareEvery, disks: map[uint32]vfs.FS{}, servers: map[uint32]*meta.Server{}}
+	r := &oddRig{compareEvery: compareEvery, disks: map[uint32]vfs.FS{}, servers: map[uint32]*host.Server{}}
 	newRigWith(t, metas-1, func(inner *rig) {
 		r.rig, r.servers[headNode] = inner, inner.server
 		for id := uint32(firstMeta); id < firstMeta+metas-1; id++ {
@@ -95,7 +96,7 @@ func (r *oddRig) letOddLead() {
 
 func (r *oddRig) startServer(id uint32) {
 	net := r.mesh.Net(id)
-	server, err := meta.Open(meta.Config{
+	server, err := host.Open(host.Config{
 		FS: r.disks[id], Dir: "meta", Net: net, Maps: r.maps, Log: slog.New(slog.DiscardHandler), MaxLogBytes: 4 << 20, CompareEvery: r.compareEvery,
 	})
 	must(r.t, err)
@@ -186,7 +187,7 @@ func TestStatusCountsAPackThatTheLeadersRowsLack(t *testing.T) {
 
 func (r *oddRig) startRepair() {
 	start := func(id uint32, config repair.Config) {
-		config.Net, config.Maps, config.Meta = r.mesh.Net(id), r.maps, meta.NewClient(r.mesh.Net(id), r.maps)
+		config.Net, config.Maps, config.Meta = r.mesh.Net(id), r.maps, route.NewClient(r.mesh.Net(id), r.maps)
 		config.LeaseLife, config.InventoryEvery, config.BytesPerSecond, config.Log = time.Minute, time.Hour, 1<<30, slog.New(slog.DiscardHandler)
 		r.t.Cleanup(repair.Start(config).Close)
 	}
@@ -235,7 +236,7 @@ func (r *oddRig) endLeases() {
 		leases := namespace.OpenLeases(rows)
 		rows.Close()
 		for _, lease := range leases {
-			_, _ = r.meta.Propose(r.t.Context(), r.ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease.Id}}}, new(meta.Doubt))
+			_, _ = r.meta.Propose(r.t.Context(), r.ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease.Id}}}, new(route.Doubt))
 		}
 		return len(leases) == 0
 	})
@@ -305,7 +306,7 @@ func TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsWritten
 func TestAnIdleLeadersOwnRowsDecideWhetherAStoresCrashWakesIt(t *testing.T) {
 	r := newRig(t)
 	pack := r.publish("cited")
-	crashed := meta.StoreOf(r.maps.Map().Node(pack.Shards[0].Node))
+	crashed := route.StoreOf(r.maps.Map().Node(pack.Shards[0].Node))
 	crashed.Crashes++
 	db, err := tables.Open(tables.Options{FS: vfs.NewMem(), Dir: "tables", Parts: namespace.Parts()})
 	must(t, err)
@@ -319,7 +320,7 @@ func TestAnIdleLeadersOwnRowsDecideWhetherAStoresCrashWakesIt(t *testing.T) {
 		t.Fatal("the right rows would not hear of it")
 	}
 	batch.Put([]byte("a"), header)
-	batch.Put(binary.BigEndian.AppendUint64([]byte(tableStores), uint64(crashed.Node)), meta.StoreOf(r.maps.Map().Node(crashed.Node)))
+	batch.Put(binary.BigEndian.AppendUint64([]byte(tableStores), uint64(crashed.Node)), route.StoreOf(r.maps.Map().Node(crashed.Node)))
 	// The guarantees end here (docs/guarantees.md).
 	if namespace.Concerns(&batch.Reader, []*pb.Store{crashed}) {
 		t.Error("the crash of a store on which its rows have nothing wakes the namespace")

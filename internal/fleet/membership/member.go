@@ -27,7 +27,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
@@ -68,7 +68,7 @@ type Parts struct {
 	Net       *transport.Net
 	Maps      *cluster.Cache
 	Addresses *Addresses
-	Meta      *meta.Client
+	Meta      *route.Client
 	// Screen is that of the Net. A caller that it refuses is given no map.
 	Screen func(peer transport.Peer, address string) error
 	// Host is nil without the meta role, and FreeBytes and StoreDead without the store role.

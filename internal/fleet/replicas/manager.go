@@ -24,7 +24,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 )
 
 // Config is what a meta node needs to do its part.
@@ -32,7 +32,7 @@ type Config struct {
 	Net  *transport.Net
 	Host *consensus.Host
 	Maps *cluster.Cache
-	Meta *meta.Client
+	Meta *route.Client
 	// LowOnRoom reports whether a node, as a leader, would refuse commits that add files.
 	LowOnRoom func(node uint32) bool
 	// DownAfter is the unit of patience. ReplaceAfter is how long a node may stay down and keep its replicas,

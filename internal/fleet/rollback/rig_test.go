@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -70,7 +70,7 @@ func (r *rig) open(id uint32, disk *vfs.MemFS, newborn bool) *life {
 	net := r.mesh.Restart(id, r.maps.Map().Node(id).Incarnation)
 	w, err := Open(Config{
 		FS: disk, Dir: "/", Syncs: &Syncs{FS: disk}, Newborn: newborn, HasRun: !newborn,
-		Net: net, Maps: r.maps, Addresses: membership.NewAddresses(r.maps), Meta: meta.NewClient(net, r.maps),
+		Net: net, Maps: r.maps, Addresses: membership.NewAddresses(r.maps), Meta: route.NewClient(net, r.maps),
 		Log: slog.New(slog.DiscardHandler),
 	})
 	must(r.t, err)

@@ -25,7 +25,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	pb "github.com/tidewater-imaging/varve/proto/witnesspb"
 )
@@ -53,7 +53,7 @@ type Config struct {
 	Net       *transport.Net
 	Maps      *cluster.Cache
 	Addresses *membership.Addresses
-	Meta      *meta.Client
+	Meta      *route.Client
 	Dial      membership.Dial
 	Log       *slog.Logger
 }

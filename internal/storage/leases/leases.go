@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -35,7 +35,7 @@ const (
 // Keeper opens, renews and ends leases.
 type Keeper struct {
 	ctx  context.Context
-	meta *meta.Client
+	meta *route.Client
 	life time.Duration
 	log  *slog.Logger
 	// upkeep says that its leases do not draw on the room for uploads.
@@ -90,7 +90,7 @@ func (l *Lease) NextPack() *blockpb.PackId {
 }
 
 // NewKeeper returns a keeper whose leases outlive it, should it die, by `life`.
-func NewKeeper(client *meta.Client, life time.Duration, log *slog.Logger) *Keeper {
+func NewKeeper(client *route.Client, life time.Duration, log *slog.Logger) *Keeper {
 	ctx, stop := context.WithCancel(context.Background())
 	k := &Keeper{
 		ctx: ctx, stop: stop, meta: client, life: life, log: log,
@@ -101,7 +101,7 @@ func NewKeeper(client *meta.Client, life time.Duration, log *slog.Logger) *Keepe
 }
 
 // NewUpkeepKeeper is NewKeeper for those who repair or move what has been published, and have room of their own.
-func NewUpkeepKeeper(client *meta.Client, life time.Duration, log *slog.Logger) *Keeper {
+func NewUpkeepKeeper(client *route.Client, life time.Duration, log *slog.Logger) *Keeper {
 	k := NewKeeper(client, life, log)
 	k.upkeep = true
 	return k
@@ -207,7 +207,7 @@ func (k *Keeper) replace(namespace uint64, next *Lease) {
 
 // propose leaves the caller in no doubt: at worst it opens a lease that nobody uses.
 func (k *Keeper) propose(ctx context.Context, ns *clusterpb.Namespace, reserve *pb.Reserve) (*pb.Result, error) {
-	result, err := k.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Reserve{Reserve: reserve}}, new(meta.Doubt))
+	result, err := k.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Reserve{Reserve: reserve}}, new(route.Doubt))
 	if err == nil && result.Error != nil {
 		err = result.Error
 	}
@@ -345,7 +345,7 @@ func (k *Keeper) endIfUnused(l *Lease) {
 	case l.retired:
 		go func() {
 			end := &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: l.id}}}
-			_, _ = k.meta.Propose(k.ctx, l.ns, end, new(meta.Doubt))
+			_, _ = k.meta.Propose(k.ctx, l.ns, end, new(route.Doubt))
 		}()
 	case current != nil:
 		k.spent[l.ns.Id] = append(k.spent[l.ns.Id], l.id)

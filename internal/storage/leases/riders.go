@@ -4,18 +4,18 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// Propose is meta.Client.Propose, with whatever the namespace's leases need riding along.
-func (k *Keeper) Propose(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command, doubt *meta.Doubt) (*pb.Result, error) {
+// Propose is route.Client.Propose, with whatever the namespace's leases need riding along.
+func (k *Keeper) Propose(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command, doubt *route.Doubt) (*pb.Result, error) {
 	return k.ProposeOn(ctx, ns, command, nil, doubt)
 }
 
-// ProposeOn is the same for meta.Client.ProposeOn.
-func (k *Keeper) ProposeOn(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command, on *meta.Evidence, doubt *meta.Doubt) (*pb.Result, error) {
+// ProposeOn is the same for route.Client.ProposeOn.
+func (k *Keeper) ProposeOn(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command, on *route.Evidence, doubt *route.Doubt) (*pb.Result, error) {
 	answered := k.Attach(ns, command)
 	result, err := k.meta.ProposeOn(ctx, ns, command, on, doubt)
 	answered(result)

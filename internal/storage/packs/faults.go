@@ -8,8 +8,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	machine "github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -120,7 +120,7 @@ func (p *Packs) Report(ctx context.Context, group uint64, names []block.ShardNam
 		if len(needed) == 0 {
 			continue
 		}
-		result, err := p.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Report{Report: &pb.Report{Names: needed}}}, new(meta.Doubt))
+		result, err := p.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Report{Report: &pb.Report{Names: needed}}}, new(route.Doubt))
 		if err != nil {
 			return reported, err
 		}

@@ -17,7 +17,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 )
@@ -37,7 +37,7 @@ type Packs struct {
 	net     *transport.Net
 	stores  *store.Client
 	maps    *cluster.Cache
-	meta    *meta.Client
+	meta    *route.Client
 	buffers *block.Buffers
 	scratch *block.Buffers
 	coder   block.Coder
@@ -52,7 +52,7 @@ type Packs struct {
 // New returns a Packs. Only Rewrite takes memory from the buffers; reads that rebuild use up to 64 MiB besides.
 func New(net *transport.Net, maps *cluster.Cache, buffers *block.Buffers) *Packs {
 	p := &Packs{
-		net: net, stores: store.NewClient(net), maps: maps, meta: meta.NewClient(net, maps),
+		net: net, stores: store.NewClient(net), maps: maps, meta: route.NewClient(net, maps),
 		buffers: buffers, scratch: block.NewBuffers(scratchBytes),
 	}
 	p.faults = faults{report: p.Report, waiting: map[uint64][]block.ShardName{}, seen: map[block.ShardName]time.Time{}}

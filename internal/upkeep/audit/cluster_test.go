@@ -19,8 +19,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -39,7 +40,7 @@ type rig struct {
 	t       *testing.T
 	mesh    *transporttest.Mesh
 	gateway *gateway.Gateway
-	meta    *meta.Client
+	meta    *route.Client
 	ns      *clusterpb.Namespace
 	stores  map[uint32]*store.Store
 }
@@ -75,7 +76,7 @@ func newRigOn(t *testing.T, disk vfs.FS) *rig {
 			role = r.stores[id]
 		} else {
 			r.ns.Founders = append(r.ns.Founders, uint64(consensus.NewReplicaID(net.Self(), 1)))
-			server, err := meta.Open(meta.Config{FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: 16 << 20})
+			server, err := host.Open(host.Config{FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: 16 << 20})
 			must(t, err)
 			audit.Serve(net, server.Host(), maps)
 			role = server
@@ -85,7 +86,7 @@ func newRigOn(t *testing.T, disk vfs.FS) *rig {
 	r.ns.Replicas = r.ns.Founders
 	maps.Merge(first)
 	net := r.mesh.Net(gatewayNode)
-	r.meta = meta.NewClient(net, maps)
+	r.meta = route.NewClient(net, maps)
 	// The tests erase the pack of a file by hand, so no two files may share one.
 	r.gateway = gateway.New(gateway.Config{Net: net, Maps: maps, Meta: r.meta, Beat: time.Nanosecond, Log: log})
 	t.Cleanup(r.gateway.Close)
@@ -212,7 +213,7 @@ func (r *rig) overwrite(path, content string) error {
 	}
 	for more := true; more && err == nil; {
 		var result *pb.Result
-		result, err = r.meta.Propose(r.t.Context(), r.ns, &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}, new(meta.Doubt))
+		result, err = r.meta.Propose(r.t.Context(), r.ns, &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}, new(route.Doubt))
 		more = result.GetMore()
 	}
 	for node, name := range old {

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -170,7 +170,7 @@ func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load
 		return nil
 	}
 	// Doubt does no harm: a later survey shows where the blocks are.
-	var doubt meta.Doubt
+	var doubt route.Doubt
 	result, err := m.leases.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Swap{Swap: swap}}, &doubt)
 	if doubt && (err != nil || result.Error != nil) {
 		return doubtfulSwapError{cmp.Or[error](err, result.GetError())}

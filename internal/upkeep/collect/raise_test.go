@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -47,7 +47,7 @@ func TestARaiseReachesEveryBlockOfAPackThatOutlastsASurveyAndEndsOnlyWithTheLast
 func (r *rig) tellOfStore(ns *clusterpb.Namespace, node uint32, update *clusterpb.UpdateNode) {
 	update.Id, update.Incarnation, update.SeenEpoch = node, 1, r.maps.Map().Node(node).Epoch
 	r.tellRoot(&clusterpb.Command{Op: &clusterpb.Command_UpdateNode{UpdateNode: update}})
-	news := &pb.TellStores{Since: r.maps.Map().Epoch(), Stores: []*pb.Store{meta.StoreOf(r.maps.Map().Node(node))}}
+	news := &pb.TellStores{Since: r.maps.Map().Epoch(), Stores: []*pb.Store{route.StoreOf(r.maps.Map().Node(node))}}
 	r.propose(ns, &pb.Command{Op: &pb.Command_TellStores{TellStores: news}})
 }
 

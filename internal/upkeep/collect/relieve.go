@@ -8,8 +8,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -63,7 +63,7 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	}
 	if len(relieve.Keys) > 0 && err == nil && doubt == nil {
 		// Doubt does no harm: a later survey shows which are left.
-		_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Relieve{Relieve: relieve}}, new(meta.Doubt))
+		_, err = r.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Relieve{Relieve: relieve}}, new(route.Doubt))
 	}
 	for i, places := range stranded {
 		if len(places) > 0 {

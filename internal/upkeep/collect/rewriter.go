@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -77,7 +77,7 @@ type turn struct {
 	// lastTook belongs to the rounds.
 	lastTook time.Duration
 	// led, state and plan are as they were at plannedAt, for the round that is next or running.
-	led       meta.Led
+	led       host.Led
 	state     *state
 	plan      *pb.Survey
 	plannedAt time.Time
@@ -151,7 +151,7 @@ func (r *rewriter) poll(ctx context.Context) {
 }
 
 // keepBeat has a beat come whenever about a batch of copies has fallen due on this node, and before any is late.
-func (r *rewriter) keepBeat(led []meta.Led, now time.Time) {
+func (r *rewriter) keepBeat(led []host.Led, now time.Time) {
 	waitingBytes := uint64(1)
 	for _, l := range led {
 		waitingBytes += l.RecodableBytes
@@ -163,7 +163,7 @@ func (r *rewriter) keepBeat(led []meta.Led, now time.Time) {
 }
 
 // serve fills a duty's free slots with the namespaces that have waited longest.
-func (r *rewriter) serve(ctx context.Context, q *queue, led []meta.Led, now time.Time) {
+func (r *rewriter) serve(ctx context.Context, q *queue, led []host.Led, now time.Time) {
 	var waiting []*turn
 	for _, l := range led {
 		t, plan := q.turns[l.Group], q.plan(l.Progress, r.states[l.Group])

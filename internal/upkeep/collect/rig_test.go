@@ -20,7 +20,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
@@ -45,11 +46,11 @@ type rig struct {
 	mesh    *transporttest.Mesh
 	maps    *cluster.Cache
 	log     *slog.Logger
-	meta    *meta.Client
+	meta    *route.Client
 	gateway *gateway.Gateway
 	packs   *packs.Packs
 	disks   map[uint32]vfs.FS
-	servers map[uint32]*meta.Server
+	servers map[uint32]*host.Server
 	stores  map[uint32]*store.Store
 	dirs    map[uint32]string // of the stores
 }
@@ -72,7 +73,7 @@ func newRigZoned(t *testing.T, found func(*consensus.Host, *membershippb.Identit
 	t.Parallel()
 	r := &rig{
 		t: t, mesh: transporttest.New(t, gatewayNode), maps: cluster.NewCache(), log: slog.New(slog.DiscardHandler),
-		disks: map[uint32]vfs.FS{}, servers: map[uint32]*meta.Server{}, stores: map[uint32]*store.Store{}, dirs: map[uint32]string{},
+		disks: map[uint32]vfs.FS{}, servers: map[uint32]*host.Server{}, stores: map[uint32]*store.Store{}, dirs: map[uint32]string{},
 	}
 	record := func(id uint32) *clusterpb.Node {
 		name := fmt.Sprint("n", id)
@@ -82,7 +83,7 @@ func newRigZoned(t *testing.T, found func(*consensus.Host, *membershippb.Identit
 		}
 	}
 	net := r.mesh.Net(gatewayNode)
-	r.meta, r.packs = meta.NewClient(net, r.maps), packs.New(net, r.maps, block.NewBuffers(0))
+	r.meta, r.packs = route.NewClient(net, r.maps), packs.New(net, r.maps, block.NewBuffers(0))
 	r.startServer(rootNode)
 	founder := &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(rootNode))}
 	must(t, found(r.servers[rootNode].Host(), founder))
@@ -111,11 +112,11 @@ func (r *rig) startServer(id uint32) {
 	} else {
 		r.mesh.Restart(id, 1)
 	}
-	server, err := meta.Open(meta.Config{FS: r.disks[id], Dir: "meta", Net: r.mesh.Net(id), Maps: r.maps, Log: r.log, MaxLogBytes: 4 << 20})
+	server, err := host.Open(host.Config{FS: r.disks[id], Dir: "meta", Net: r.mesh.Net(id), Maps: r.maps, Log: r.log, MaxLogBytes: 4 << 20})
 	must(r.t, err)
 	r.servers[id] = server
 	r.t.Cleanup(func() { _ = server.Close() })
-	r.t.Cleanup(confirm.Start(r.mesh.Net(id), r.maps, meta.NewClient(r.mesh.Net(id), r.maps), server).Close)
+	r.t.Cleanup(confirm.Start(r.mesh.Net(id), r.maps, route.NewClient(r.mesh.Net(id), r.maps), server).Close)
 }
 
 func (r *rig) stopServer(id uint32) {
@@ -132,7 +133,7 @@ func (r *rig) tellRoot(command *clusterpb.Command) {
 func (r *rig) config(id uint32) Config {
 	net := r.mesh.Net(id)
 	return Config{
-		Net: net, Maps: r.maps, Meta: meta.NewClient(net, r.maps), Store: r.stores[id], Server: r.servers[id],
+		Net: net, Maps: r.maps, Meta: route.NewClient(net, r.maps), Store: r.stores[id], Server: r.servers[id],
 		LeaseLife: leaseLife, TrashFor: 50 * time.Millisecond, QuietAfter: 200 * time.Millisecond, Log: r.log,
 	}
 }
@@ -246,7 +247,7 @@ func (r *rig) packOf(ns *clusterpb.Namespace, ref, path string) *blockpb.Pack {
 
 func (r *rig) propose(ns *clusterpb.Namespace, command *pb.Command) *pb.Result {
 	r.t.Helper()
-	result, err := r.meta.Propose(r.t.Context(), ns, command, new(meta.Doubt))
+	result, err := r.meta.Propose(r.t.Context(), ns, command, new(route.Doubt))
 	must(r.t, err)
 	if result.Error != nil {
 		r.t.Fatal(result.Error)

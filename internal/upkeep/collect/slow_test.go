@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -42,7 +42,7 @@ func TestARoundWhoseSurveysUseUpItsTimeGetsMoreTheNextTime(t *testing.T) {
 		maps := cluster.NewCache()
 		maps.Merge(&clusterpb.Delta{ClusterId: "c", Epoch: 1, Namespaces: []*clusterpb.Namespace{{Id: 7, Name: "tiles", Epoch: 1}}})
 		r, rounds := &rewriter{Config: Config{Maps: maps, Log: slog.New(slog.DiscardHandler)}}, 0
-		slow := &turn{led: meta.Led{Group: 7}, duty: &duty{round: func(ctx context.Context, _ *clusterpb.Namespace, _ *turn) (outcome, error) {
+		slow := &turn{led: host.Led{Group: 7}, duty: &duty{round: func(ctx context.Context, _ *clusterpb.Namespace, _ *turn) (outcome, error) {
 			rounds++
 			time.Sleep(3 * roundPatience)
 			return outcome{}, ctx.Err()

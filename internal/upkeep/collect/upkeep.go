@@ -19,7 +19,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -38,10 +39,10 @@ const (
 type Config struct {
 	Net  *transport.Net
 	Maps *cluster.Cache
-	Meta *meta.Client
+	Meta *route.Client
 	// Store and Server are nil on a node without that role.
 	Store  *store.Store
-	Server *meta.Server
+	Server *host.Server
 	// LeaseLife is that of upkeep's own leases, and is taken to be that of the gateways' too. It sets how long garbage
 	// gathers, how soon a store asks about new shards, and the pace of its sweep.
 	LeaseLife time.Duration

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -31,7 +31,7 @@ const (
 
 // Asker puts the questions. Each method says why the first reference that cannot be read is not to be published.
 type Asker struct {
-	Meta  *meta.Client
+	Meta  *route.Client
 	Packs *packs.Packs
 	// patient asks the log again, for as long as its context lasts.
 	patient bool

@@ -9,7 +9,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -28,7 +29,7 @@ const (
 type Leader struct {
 	asker   Asker
 	maps    *cluster.Cache
-	server  *meta.Server
+	server  *host.Server
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
@@ -46,7 +47,7 @@ type readBack struct {
 }
 
 // Start returns a Leader that works until it is closed.
-func Start(net *transport.Net, cache *cluster.Cache, client *meta.Client, server *meta.Server) *Leader {
+func Start(net *transport.Net, cache *cluster.Cache, client *route.Client, server *host.Server) *Leader {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Leader{asker: Asker{Meta: client, Packs: packs.NewUnhurried(net, cache), patient: true}, maps: cache, server: server, stop: stop, readBacks: map[commit]readBack{}}
 	l.running.Go(func() { l.run(ctx) })
@@ -63,7 +64,7 @@ func (l *Leader) Close() {
 func (l *Leader) run(ctx context.Context) {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	for working := map[meta.Question]context.CancelFunc{}; ; {
+	for working := map[host.Question]context.CancelFunc{}; ; {
 		open := l.server.Questions()
 		for q, cancel := range working {
 			if !slices.Contains(open, q) {
@@ -88,7 +89,7 @@ func (l *Leader) run(ctx context.Context) {
 	}
 }
 
-func (l *Leader) answer(ctx context.Context, q meta.Question) {
+func (l *Leader) answer(ctx context.Context, q host.Question) {
 	var vouch *pb.Vouch
 	for again := true; again; again = pause(ctx) {
 		ns := l.maps.Map().NamespaceByID(q.Group)
@@ -104,17 +105,17 @@ func (l *Leader) answer(ctx context.Context, q meta.Question) {
 				continue
 			}
 		}
-		var on *meta.Evidence
+		var on *route.Evidence
 		if !q.Unread {
-			on = &meta.Evidence{Heard: time.Now(), Holds: func(context.Context) bool { return false }}
+			on = &route.Evidence{Heard: time.Now(), Holds: func(context.Context) bool { return false }}
 		}
-		if _, err := l.asker.Meta.ProposeOn(ctx, ns, &pb.Command{Op: &pb.Command_Vouch{Vouch: vouch}}, on, new(meta.Doubt)); err == nil {
+		if _, err := l.asker.Meta.ProposeOn(ctx, ns, &pb.Command{Op: &pb.Command_Vouch{Vouch: vouch}}, on, new(route.Doubt)); err == nil {
 			return
 		}
 	}
 }
 
-func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q meta.Question) (vouch *pb.Vouch, err error) {
+func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q host.Question) (vouch *pb.Vouch, err error) {
 	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
 	intents, began := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction}, time.Now()
 	if intents.WrittenSince = q.LateSince; q.LateSince != 0 {
@@ -145,14 +146,14 @@ func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q meta.Questi
 }
 
 // noteRead lets a read-back hold for as long as it took. Another would leave its own first bytes unread for just as long.
-func (l *Leader) noteRead(q meta.Question, read map[packKey]bool, took time.Duration) {
+func (l *Leader) noteRead(q host.Question, read map[packKey]bool, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.readBacks[commit{q.Group, q.Lease}] = readBack{read, time.Now().Add(max(took, leastReadLife))}
 }
 
 // lastRead returns the packs of a commit's read-back, which must not be changed, or nil if none holds.
-func (l *Leader) lastRead(q meta.Question) map[packKey]bool {
+func (l *Leader) lastRead(q host.Question) map[packKey]bool {
 	l.forgetOldReads()
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -120,7 +120,7 @@ func askStore(ctx context.Context, net *transport.Net, inventory *pb.Inventory) 
 }
 
 // inTurns gives each of some namespaces a turn, again and again, in a share of the time.
-func inTurns(ctx context.Context, some func() []meta.Led, share float64, interval time.Duration, turn func(group uint64, p namespace.Progress) (worked bool)) {
+func inTurns(ctx context.Context, some func() []host.Led, share float64, interval time.Duration, turn func(group uint64, p namespace.Progress) (worked bool)) {
 	budget := allowance{perSecond: share, saveFor: scanBurst}
 	for busy := false; ctx.Err() == nil && (busy || pause(ctx, interval)); {
 		busy = false

@@ -16,7 +16,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -34,10 +35,10 @@ const (
 type Config struct {
 	Net  *transport.Net
 	Maps *cluster.Cache
-	Meta *meta.Client
+	Meta *route.Client
 	// Packs is nil on a node that is no store, and Server on one without the meta role.
 	Packs  *packs.Packs
-	Server *meta.Server
+	Server *host.Server
 	// Salvage moves those of some blocks that it can read to new packs.
 	Salvage func(context.Context, *clusterpb.Namespace, []*blockpb.Place) error
 	// LeaseLife is that of the leases that new shards are written under.
@@ -129,7 +130,7 @@ func (c Config) propose(ctx context.Context, group uint64, command *pb.Command) 
 	if ns == nil {
 		return nil, errs.New(errs.NotFound, "group %x is no namespace", group)
 	}
-	result, err := c.Meta.Propose(ctx, ns, command, new(meta.Doubt))
+	result, err := c.Meta.Propose(ctx, ns, command, new(route.Doubt))
 	if err == nil && result.Error != nil {
 		return nil, result.Error
 	}

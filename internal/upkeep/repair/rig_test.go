@@ -17,8 +17,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/meta"
+	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
@@ -47,8 +48,8 @@ type rig struct {
 	mesh       *transporttest.Mesh
 	maps       *cluster.Cache
 	log        *slog.Logger
-	meta       *meta.Client
-	server     *meta.Server
+	meta       *route.Client
+	server     *host.Server
 	gateway    *gateway.Gateway
 	stores     map[uint32]*store.Store
 	blockBytes uint32
@@ -74,10 +75,10 @@ func newRigOn(t testing.TB, stores int, disk func() (vfs.FS, string)) *rig {
 		stores: map[uint32]*store.Store{}, disk: disk, blockBytes: block.MaxBytes,
 	}
 	net := r.mesh.Net(leaderNode)
-	r.meta = meta.NewClient(net, r.maps)
+	r.meta = route.NewClient(net, r.maps)
 	fs, dir := disk()
 	var err error
-	r.server, err = meta.Open(meta.Config{FS: fs, Dir: dir, Net: net, Maps: r.maps, Log: r.log, MaxLogBytes: 16 << 20})
+	r.server, err = host.Open(host.Config{FS: fs, Dir: dir, Net: net, Maps: r.maps, Log: r.log, MaxLogBytes: 16 << 20})
 	must(t, err)
 	t.Cleanup(func() { _ = r.server.Close() })
 	t.Cleanup(confirm.Start(net, r.maps, r.meta, r.server).Close)
@@ -121,7 +122,7 @@ func (roomy) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func (r *rig) config(id uint32) Config {
 	net := r.mesh.Net(id)
-	return Config{Net: net, Maps: r.maps, Meta: meta.NewClient(net, r.maps), LeaseLife: leaseLife, InventoryEvery: time.Hour, Log: r.log}
+	return Config{Net: net, Maps: r.maps, Meta: route.NewClient(net, r.maps), LeaseLife: leaseLife, InventoryEvery: time.Hour, Log: r.log}
 }
 
 func (r *rig) start(config Config) *Repair {
@@ -189,11 +190,11 @@ func (r *rig) update(id uint32, update *clusterpb.UpdateNode) {
 // awaitTold does not wait for the namespaces that the news does not concern.
 func (r *rig) awaitTold() {
 	r.eventually("the namespaces have been told", func() bool {
-		return !slices.ContainsFunc(r.server.Led(), func(led meta.Led) bool {
+		return !slices.ContainsFunc(r.server.Led(), func(led host.Led) bool {
 			var news []*pb.Store
 			for _, node := range r.maps.Map().Nodes() {
 				if cluster.FateEpoch(node) > led.NodesEpoch {
-					news = append(news, meta.StoreOf(node))
+					news = append(news, route.StoreOf(node))
 				}
 			}
 			rows, err := r.server.Host().View(led.Group)
@@ -317,7 +318,7 @@ func placeOn(pack *blockpb.Pack, node uint32) int {
 
 func (r *rig) progress(ns *space) namespace.Progress {
 	led := r.server.Led()
-	return led[slices.IndexFunc(led, func(led meta.Led) bool { return led.Group == ns.Id })].Progress
+	return led[slices.IndexFunc(led, func(led host.Led) bool { return led.Group == ns.Id })].Progress
 }
 
 func (r *rig) awaitMended(ns *space) {

@@ -1,0 +1,107 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+const (
+	followAgainAfter = time.Second
+	foundingsAtOnce  = 32
+)
+
+// followDirectory makes and drops this node's replicas, the root's too, as the map lists and strikes them.
+func (s *Server) followDirectory(ctx context.Context) {
+	for followed := uint64(0); ; {
+		changed := s.maps.Changed()
+		m := s.maps.Map()
+		var work errgroup.Group
+		work.SetLimit(foundingsAtOnce)
+		work.Go(func() error { return s.followReplicas(ctx, m, cluster.RootGroup) })
+		for _, ns := range m.Since(followed).Namespaces {
+			work.Go(func() error { return s.follow(ctx, m, ns) })
+		}
+		var again <-chan time.Time
+		if err := work.Wait(); err != nil {
+			s.log.Warn("could not make or drop a replica", "error", err)
+			again = time.After(followAgainAfter)
+		} else {
+			followed = m.Epoch()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-again:
+		}
+	}
+}
+
+func (s *Server) follow(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace) error {
+	if ns.Tombstone != nil {
+		return s.dropIfSeconded(ctx, ns.Id)
+	}
+	if err := s.followReplicas(ctx, m, ns.Id); err != nil {
+		return err
+	}
+	founders, mine := make([]consensus.ReplicaID, len(ns.Founders)), false
+	for i, id := range ns.Founders {
+		founders[i] = consensus.ReplicaID(id)
+		// A Raft ID names an incarnation, so a node with a new disk never takes up its old votes (rule 8).
+		mine = mine || founders[i].Peer() == s.net.Self() && !m.Left(ns.Id, founders[i]) && !m.Lost(ns.Id, founders[i])
+	}
+	if !mine {
+		return nil
+	}
+	return s.host.Found(ns.Id, founders, func(batch *tables.Batch) { namespace.SeedAt(batch, ns.FirstSettings, ns.Origin) })
+}
+
+// followReplicas makes only a learner anew. A replica that has come further had rows, so if it is not here it is lost.
+func (s *Server) followReplicas(ctx context.Context, m *cluster.Map, group uint64) error {
+	if status, hosted := s.host.Status(group); hosted && m.Left(group, status.Self) {
+		if err := s.dropIfSeconded(ctx, group); err != nil {
+			return err
+		}
+	}
+	for _, replica := range m.ReplicaSet(group).GetReplicas() {
+		if id := consensus.ReplicaID(replica.Id); id.Peer() == s.net.Self() && replica.Stage == cluster.Learner && !replica.Lost {
+			return s.host.Join(group, id)
+		}
+	}
+	return nil
+}
+
+// dropIfSeconded is for a replica that the map has no more use for. A seal in its own rows is as good a second as any of the root's.
+func (s *Server) dropIfSeconded(ctx context.Context, group uint64) error {
+	status, hosted := s.host.Status(group)
+	r := s.replica(group)
+	sealed := r != nil && r.now().SealIndex != 0 && route.IsDeleted(s.maps.Map(), group)
+	unwanted := func(m *cluster.Map) bool { return isUnwanted(m, group, status.Self) }
+	if hosted && !sealed && !route.NewClient(s.net, s.maps).RootSeconds(ctx, group, unwanted) {
+		return fmt.Errorf("the map has no use for the replica of group %x, which is kept until two of the root's replicas say so", group)
+	}
+	return s.drop(group)
+}
+
+func isUnwanted(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
+	return route.IsDeleted(m, group) || m.Left(group, id)
+}
+
+func (s *Server) drop(group uint64) error {
+	defer s.replicas.Delete(group)
+	defer s.room.keepForDeleting(group, 0)
+	if _, hosted := s.host.Status(group); hosted {
+		return s.host.Drop(group)
+	}
+	return nil
+}

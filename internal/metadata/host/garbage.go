@@ -1,0 +1,43 @@
+package host
+
+import (
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+)
+
+// maxWaitingGarbage bounds the packs and leases that wait for TakeGarbage. The stores' sweeps find what does not fit.
+const maxWaitingGarbage = 1 << 17
+
+type garbage struct {
+	mu      sync.Mutex
+	byGroup map[uint64]namespace.Garbage
+	count   int
+}
+
+func (g *garbage) add(group uint64, more namespace.Garbage) {
+	count := len(more.Packs) + len(more.Early) + len(more.Ended)
+	if count == 0 {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.count >= maxWaitingGarbage {
+		return
+	}
+	if g.byGroup == nil {
+		g.byGroup = map[uint64]namespace.Garbage{}
+	}
+	all := g.byGroup[group]
+	all.Packs, all.Early, all.Ended = append(all.Packs, more.Packs...), append(all.Early, more.Early...), append(all.Ended, more.Ended...)
+	g.byGroup[group], g.count = all, g.count+count
+}
+
+// TakeGarbage returns what this node's replicas have let go since the last call, by group.
+func (s *Server) TakeGarbage() (byGroup map[uint64]namespace.Garbage) {
+	g := &s.garbage
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	byGroup, g.byGroup, g.count = g.byGroup, nil, 0
+	return byGroup
+}

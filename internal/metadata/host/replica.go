@@ -1,0 +1,122 @@
+package host
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+)
+
+// replica is a namespace's state machine on this node, with the clock that it must not have itself.
+type replica struct {
+	server  *Server
+	group   uint64
+	machine *namespace.Machine
+	// advancing is set while an Advance is on its way through the log.
+	advancing atomic.Bool
+	// tellingEpoch is the newest epoch of the nodes that is on its way into the log.
+	tellingEpoch atomic.Uint64
+	telling      sync.Mutex
+	// stamping is held from an entry's stamp until it has its place in the log. Else a later version could have an
+	// earlier time, and a date would name the wrong one.
+	stamping sync.Mutex
+	// onAgenda is set while the next tick will look at it. alarm puts it there later, and belongs to the ticks.
+	onAgenda atomic.Bool
+	alarm    *time.Timer
+	// The ticks have found that news up to passedEpoch does not concern the rows as of the entry passedAt.
+	passedAt, passedEpoch uint64
+	// removing is set once the ticks have found it sealed.
+	removing bool
+	pieces   pieceSize
+	results  recentResults
+	oldTimes namespace.OldTimes
+
+	mu       sync.Mutex
+	progress namespace.Progress
+	// Logged time was at least anchorMs at the monotonic moment anchoredAt. clock names this run of it.
+	clock      uint64
+	anchorMs   uint64
+	anchoredAt time.Time
+}
+
+func (s *Server) openReplica(group uint64, rows *tables.Reader) (*replica, error) {
+	machine, err := namespace.Open(rows)
+	if err != nil {
+		return nil, err
+	}
+	progress := machine.Progress()
+	return &replica{
+		server: s, group: group, machine: machine, progress: progress,
+		clock: rand.Uint64() | 1, anchorMs: progress.LoggedMs, anchoredAt: time.Now(),
+	}, nil
+}
+
+func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
+	decoded := r.server.ahead.take(entry)
+	if decoded.IsPiece() {
+		defer r.pieces.took(time.Now())
+	}
+	result := r.machine.ApplyDecoded(batch, index, decoded)
+	return appliedEntry{result, r.results.add(index, sumOfResult(result), route.SumOf(r.machine.Trouble()))}
+}
+
+func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }
+
+func (r *replica) Applied() {
+	progress := r.machine.Progress()
+	r.mu.Lock()
+	// Another's entry sets this clock, also back, as a restarted leader's does. Else time would leap when this
+	// replica took over, and what had just been renewed would seem old.
+	othersIndex := progress.OtherClockIndex
+	if progress.Clock != r.clock {
+		othersIndex = progress.Applied
+	}
+	if othersIndex > r.progress.Applied {
+		r.anchorMs, r.anchoredAt = progress.LoggedMs, time.Now()
+	}
+	r.progress = progress
+	r.mu.Unlock()
+	r.server.garbage.add(r.group, r.machine.TakeGarbage())
+	r.server.agenda.add(r)
+	r.server.noteOwed(r.group, r.machine.OwedBytes())
+	r.server.room.keepForDeleting(r.group, r.machine.DeletionBytes())
+	r.server.room.watch()
+	if _, listed := r.server.untidy.Load(r.group); !listed && progress.NeedsUpkeep() {
+		r.server.untidy.Store(r.group, nil)
+	} else if listed && !progress.NeedsUpkeep() {
+		r.server.untidy.Delete(r.group)
+	}
+	r.server.noteAsking(r.group, progress.Asking)
+	if progress.Urgent && !r.advancing.Load() {
+		r.server.prompt(r)
+	}
+}
+
+func (r *replica) loggedMs() uint64 {
+	return r.anchorMs + uint64(time.Since(r.anchoredAt).Milliseconds())
+}
+
+// now returns the state's progress, with logged time brought up to this moment (rule 7): a time that the
+// log had reached, plus what this node's monotonic clock has seen since. That cannot be ahead of real
+// time, and since followers keep it too, an election loses none of it.
+func (r *replica) now() namespace.Progress {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	progress := r.progress
+	progress.LoggedMs = r.loggedMs()
+	return progress
+}
+
+// stamp makes a log entry of an encoded command.
+func (r *replica) stamp(command []byte) []byte {
+	now := r.now()
+	entry := namespace.NewEntry(level.Newest, now.LoggedMs, command)
+	entry.Clock, entry.SeenIndex, entry.UnixMs = r.clock, now.Applied, time.Now().UnixMilli()
+	entry.ShortOfRoom, entry.Halvings = r.server.shortOfRoom(r.group), r.pieces.halvings.Load()
+	return route.Encode(entry)
+}
