@@ -91,6 +91,28 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [90](90-tails-on-one-machine.md) Tails on one machine: the shared disk, and the generator
 - [91](91-reads-beside-overload.md) Reads beside an overloaded namespace
 - [92](92-what-the-fixes-cost.md) What the bugs' fixes cost
+- [93](93-the-level.md) What an entry does goes by a level
+- [94](94-the-model-tests-what-ships.md) The model tests what ships
+- [95](95-what-is-left-of-older-formats.md) What is left of formats 2.10 and 3.10
+- [99](99-the-s3-door-and-what-has-gone.md) The S3 door, and what has gone
+- [100](100-what-each-sdk-sends.md) What each SDK sends
+- [101](101-an-idempotency-key-and-s3s-headers.md) An idempotency key and S3's headers
+- [102](102-freed-names-rest.md) A freed name rests, and its versions go on
+- [103](103-a-later-branch-needs-its-id.md) A later branch of a name needs its ID; a snapshot can be made twice
+- [105](105-only-close-publishes.md) Only `close` publishes a file
+- [106](106-python-names-and-trees.md) A name means the same in Python as at the command line
+- [107](107-paths-at-one-moment.md) Several paths at one moment, and folders without markers
+- [108](108-what-a-command-has-seen.md) What a command has seen, and what it may claim
+- [109](109-files-on-other-machines.md) Links, names and types on other machines
+- [110](110-text-as-people-save-it.md) Text as people save it
+- [111](111-a-check-serves-one-write.md) The stores' check for a write serves that write alone
+- [112](112-no-entry-goes-through-what-is-open.md) No entry goes through what is open
+- [113](113-a-pack-is-owed-its-own-kind.md) A stripe is owed the present stripe, and copies the present copies
+- [114](114-chunks-rest-on-their-metadata.md) Chunks rest on their array's metadata
+- [115](115-testing-upgrades-on-real-releases.md) Upgrades are tested on the real releases
+- [116](116-a-lone-voter-serves-nobody.md) A lone voter that has restarted serves nobody, unless it is set never to grow
+- [117](117-a-tables-footer.md) A table's footer is compared with what it must be
+- [118](118-the-consoles-comparisons.md) The console's comparisons
 
 ## Bugs
 
