@@ -247,3 +247,18 @@ func TestOkToStopRefusesAVoterTogetherWithItsGroupsNotaries(t *testing.T) {
 		t.Error("one notary of two is enough")
 	}
 }
+
+// No node restarts, so no replica is in recovery.
+func TestAGroupThatLacksAVoterAndItsNotariesSaysSoAndGoesOnOnceTheVoterIsRemoved(t *testing.T) {
+	o := newOutage(t, "abcab")
+	for _, p := range o.nodes {
+		jamNotaries([]node.Config{p.Config})
+	}
+	o.end(true, o.voters[0])
+	o.awaitNamedWait("tiles")
+	o.await("the voter is removed", func() bool {
+		_, err := o.client(o.nodes[o.voters[1]]).RemoveNode(t.Context(), o.voters[0], client.RemoveOptions{})
+		return err == nil
+	})
+	o.commit(o.voters[1])
+}

@@ -97,7 +97,7 @@ func (w *Witness) finishRemovals(ctx context.Context) {
 	}
 }
 
-// Wait is a replica that rule 8 keeps from voting.
+// Wait is a replica that rule 8 keeps from voting, or from deciding.
 type Wait struct {
 	// Node is the one that waits.
 	Node  uint32
@@ -111,7 +111,7 @@ func (w *Witness) handleWaits(_ transport.Peer, _ []byte, reply transport.Reply)
 		return
 	}
 	waits := &pb.Waits{}
-	if host := w.hostIfAny(); host != nil && !host.Settled() {
+	if host := w.hostIfAny(); host != nil {
 		for _, group := range host.Groups() {
 			if missing := waitsOf(host, group); len(missing) > 0 {
 				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, Missing: convert(missing, toWire)})

@@ -51,6 +51,9 @@ func (h *Host) NameNotaries(ctx context.Context, group uint64, peers []transport
 	if err != nil {
 		return errs.New(errs.Invalid, "%v cannot be a group's notaries", peers)
 	}
+	if err := h.room(); err != nil {
+		return err
+	}
 	if !h.notariesAnswer(ctx, peers) {
 		return errs.New(errs.Unavailable, "too few of the nodes %v answer", peers)
 	}
