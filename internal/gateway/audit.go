@@ -14,14 +14,14 @@ const auditAttempts = 3
 
 // Audit has a namespace's leader recount its rows and compare them with the disks.
 func (g *Gateway) Audit(ctx context.Context, r *varvepb.AuditRequest) (*varvepb.AuditResponse, error) {
-	ns, err := g.lookup(ctx, r.Namespace)
+	ns, err := g.Namespaces.Lookup(ctx, r.Namespace)
 	if err != nil {
 		return nil, err
 	}
 	for attempt := 1; ; attempt++ {
 		_, leader, err := g.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Find{Find: &pb.Find{}}})
 		if err != nil {
-			return nil, g.checkSuccessor(ctx, ns, err)
+			return nil, g.Namespaces.CheckSuccessor(ctx, ns, err)
 		}
 		response, err := audit.Ask(ctx, g.net, leader, ns.Id)
 		if !errs.Is(err, errs.Unavailable) || attempt == auditAttempts {

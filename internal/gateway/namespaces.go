@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,8 +10,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -57,7 +56,7 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	membership.TellGroup(g.net, g.maps.Map(), before, id)
-	created, err := g.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
+	created, err := g.Namespaces.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
 	if err != nil || created.Id != id {
 		// It was created all the same, and an error would say otherwise.
 		origin := g.maps.Map().NamespaceByID(id).GetOrigin()
@@ -70,29 +69,6 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 // hasStore counts one that has failed too. An outage does not make the cluster smaller, or a request invalid that was good before it.
 func hasStore(node *clusterpb.Node) bool { return node.Store && !node.Draining && !node.Removed }
 
-// GetNamespace describes a namespace, freshly.
-func (g *Gateway) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceRequest) (*varvepb.Namespace, error) {
-	ns, err := g.lookup(ctx, r.Name)
-	if err != nil {
-		return nil, err
-	}
-	answer, leader, err := g.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
-	if err != nil {
-		return nil, g.checkSuccessor(ctx, ns, err)
-	}
-	description := answer.Description
-	description.Notes = namespace.Notes(description.Settings)
-	if len(ns.Replicas) < 3 {
-		description.Notes = append(description.Notes, "the cluster was too small for 3 replicas of the namespace's metadata")
-	}
-	if ns.RestsUntil > g.maps.Map().RestClock().GetNow() {
-		description.Notes = append(description.Notes, "its name still rests after a deletion, so S3 cannot write here yet")
-	}
-	description.Public = g.maps.Map().Public(ns.Name)
-	description.Name, description.Id, description.Replicas, description.Leader = ns.Name, ns.Id, g.replicaNames(answer.Voters), g.nodeName(leader)
-	return description, nil
-}
-
 // ListNamespaces reads the root's directory.
 func (g *Gateway) ListNamespaces(ctx context.Context, _ *varvepb.ListNamespacesRequest) (*varvepb.ListNamespacesResponse, error) {
 	if _, err := g.meta.Refresh(ctx); err != nil {
@@ -104,28 +80,11 @@ func (g *Gateway) ListNamespaces(ctx context.Context, _ *varvepb.ListNamespacesR
 	list := &varvepb.ListNamespacesResponse{}
 	for _, ns := range g.maps.Map().Namespaces() {
 		if ns.Tombstone == nil {
-			list.Namespaces = append(list.Namespaces, &varvepb.Namespace{Name: ns.Name, Id: ns.Id, Replicas: g.replicaNames(ns.Replicas)})
+			list.Namespaces = append(list.Namespaces, &varvepb.Namespace{Name: ns.Name, Id: ns.Id, Replicas: g.Namespaces.ReplicaNames(ns.Replicas)})
 		}
 	}
 	slices.SortFunc(list.Namespaces, func(a, b *varvepb.Namespace) int { return cmp.Compare(a.Name, b.Name) })
 	return list, nil
-}
-
-// UpdateNamespace changes the settings that the request gives.
-func (g *Gateway) UpdateNamespace(ctx context.Context, r *varvepb.UpdateNamespaceRequest) (*varvepb.Namespace, error) {
-	ns, err := g.lookup(ctx, r.Name)
-	if err != nil {
-		return nil, err
-	}
-	configure := &pb.Command_Configure{Configure: cmp.Or(r.Settings, &varvepb.Settings{})}
-	if _, err := g.decideIn(ctx, ns, &pb.Command{Request: r.RequestId, IfRetention: r.IfRetention, Op: configure}); err != nil {
-		return nil, err
-	}
-	updated, err := g.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
-	if err != nil || updated.Id != ns.Id {
-		updated = &varvepb.Namespace{Name: r.Name, Notes: []string{"the settings were changed, but could not be read back"}}
-	}
-	return updated, nil
 }
 
 // DeleteNamespace seals a namespace in its own log, and then has the root cite the seal (rule 5).
@@ -134,20 +93,20 @@ func (g *Gateway) DeleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 }
 
 func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespaceRequest, turn *pb.Turn) (*varvepb.DeleteNamespaceResponse, error) {
-	ns, err := g.lookupFresh(ctx, r.Name)
+	ns, err := g.Namespaces.LookupFresh(ctx, r.Name)
 	switch deleted := g.maps.Map().NamespaceByID(r.Id); {
 	case r.Id != 0 && deleted.GetTombstone() != nil:
-		return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, deleted)
+		return &varvepb.DeleteNamespaceResponse{}, g.Namespaces.WithdrawNamespace(ctx, deleted)
 	case errs.Is(err, errs.NotFound):
 		// Whoever repeats a deletion takes "not found" for its success, so that too waits for the replicas.
-		return nil, cmp.Or(g.withdrawLast(ctx, r.Name), err)
+		return nil, cmp.Or(g.Namespaces.WithdrawLast(ctx, r.Name), err)
 	case err != nil:
 		return nil, err
 	case r.Id != 0 && r.Id != ns.Id:
 		return nil, errs.New(errs.NotFound, "the namespace %q has another ID", r.Name)
 	}
 	// The request's ID is whichever the client has just found under the name, so it may be a successor's.
-	if ns, err = g.keepTo(ctx, ns); err != nil {
+	if ns, err = g.Namespaces.KeepTo(ctx, ns); err != nil {
 		return nil, err
 	}
 	var doubt route.Doubt
@@ -160,7 +119,7 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 		tombstone := &clusterpb.Tombstone{SealIndex: sealed.Header.SealIndex, NameRetired: sealed.Header.HadSnapshot}
 		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: tombstone, LastVersion: sealed.Header.Head}
 		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
-			return &varvepb.DeleteNamespaceResponse{}, g.withdrawNamespace(ctx, ns)
+			return &varvepb.DeleteNamespaceResponse{}, g.Namespaces.WithdrawNamespace(ctx, ns)
 		}
 	}
 	if err != nil && doubt {
@@ -169,17 +128,18 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	return &varvepb.DeleteNamespaceResponse{}, err
 }
 
-func (g *Gateway) nodeName(id uint32) string {
-	if node := g.maps.Map().Node(id); node != nil {
-		return node.Name
+// DeleteBucket deletes a namespace that has no files and keeps no older version. All attempts at a call, which may be nil, mean the same one. The turn may be nil too.
+func (g *Gateway) DeleteBucket(ctx context.Context, name string, call *clusterpb.BindCall, turn *pb.Turn) error {
+	r := &varvepb.DeleteNamespaceRequest{Name: name, IfEmpty: true, IfNoHistory: true}
+	if call != nil {
+		result, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_BindCall{BindCall: call}})
+		if err != nil {
+			return commit.OwnFailure(err)
+		}
+		if r.Id = result.Bound; r.Id == 0 {
+			return cmp.Or(g.Namespaces.WithdrawLast(ctx, name), error(errs.New(errs.NotFound, "there is no namespace %q", name)))
+		}
 	}
-	return fmt.Sprintf("node %d", id)
-}
-
-func (g *Gateway) replicaNames(replicas []uint64) []string {
-	list := make([]string, len(replicas))
-	for i, id := range replicas {
-		list[i] = g.nodeName(consensus.ReplicaID(id).Peer().Node)
-	}
-	return list
+	_, err := g.deleteNamespace(ctx, r, turn)
+	return err
 }

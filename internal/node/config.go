@@ -13,6 +13,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/admit"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -20,7 +22,7 @@ import (
 const (
 	defaultZone                 = "default"
 	defaultReserveBytes         = 1 << 30
-	defaultGatewayMemoryBytes   = gateway.DefaultMemoryBytes
+	defaultGatewayMemoryBytes   = admit.DefaultMemoryBytes
 	defaultDownAfter            = 10 * time.Second
 	defaultRepairAfter          = 10 * time.Minute
 	defaultReplaceAfter         = time.Minute
@@ -57,7 +59,7 @@ type Config struct {
 	SmallCluster int
 	// ReserveBytes of the disk are never given to shards. 0 means 1 GiB.
 	ReserveBytes int64
-	// GatewayMemoryBytes bounds the bytes of files on their way through. 0 means gateway.DefaultMemoryBytes.
+	// GatewayMemoryBytes bounds the bytes of files on their way through. 0 means admit.DefaultMemoryBytes.
 	GatewayMemoryBytes int64
 	// MaxLogBytes, Tick and LeaseLife are passed on, and 0 means their owners' defaults.
 	MaxLogBytes int64
@@ -65,7 +67,7 @@ type Config struct {
 	LeaseLife   time.Duration
 	// ReadPatience is that of host.Server.Rebuild.
 	ReadPatience time.Duration
-	// Beat is how long a busy gateway gathers small publishes; 0 means gateway.DefaultBeat. A leader gathers for half as long.
+	// Beat is how long a busy gateway gathers small publishes; 0 means commit.DefaultBeat. A leader gathers for half as long.
 	Beat time.Duration
 	// QueueDelay is that of gateway.Config.
 	QueueDelay time.Duration
@@ -107,7 +109,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, defaultRepairBytesPerSecond)
 	c.HungAfter = cmp.Or(c.HungAfter, defaultHungAfter)
 	c.CompareEvery = cmp.Or(c.CompareEvery, defaultCompareEvery)
-	c.Beat = cmp.Or(c.Beat, gateway.DefaultBeat)
+	c.Beat = cmp.Or(c.Beat, commit.DefaultBeat)
 	c.LeaseLife = cmp.Or(c.LeaseLife, gateway.DefaultLeaseLife)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.FS == nil {

@@ -78,7 +78,7 @@ func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handl
 	}, func() float64 { return 1 }))
 	registry.MustRegister(collectorFunc(func(to chan<- prometheus.Metric) {
 		if r := current.Load(); r != nil && r.gateway != nil {
-			r.gateway.Collect(to)
+			r.gateway.Records.Collect(to)
 		}
 	}))
 	registry.MustRegister(fleetMetrics(figure)...)

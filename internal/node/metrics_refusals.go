@@ -24,7 +24,7 @@ func (m refusals) Collect(to chan<- prometheus.Metric) {
 func (r *running) refusals() map[string]uint64 {
 	counts := map[string]uint64{}
 	if r != nil && r.gateway != nil {
-		counts = r.gateway.Refusals()
+		counts = r.gateway.Limits.Refusals()
 	}
 	if r != nil && r.server != nil {
 		counts["leader_queue"] = r.server.RefusedBatches()

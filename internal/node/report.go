@@ -38,7 +38,7 @@ func newReporter(r *running) *reporter {
 func (p *reporter) sample() *sample {
 	s := &sample{at: time.Now(), repair: p.running.repair.Figures(), refusals: p.running.refusals()}
 	if door := p.running.gateway; door != nil {
-		s.writes = door.Writes()
+		s.writes = door.Records.Writes()
 	}
 	return s
 }

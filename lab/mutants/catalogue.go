@@ -188,6 +188,6 @@ func batchIgnoresGate() mutant {
 // neighboursResult has a gateway give each member of a batch the result of the next one.
 func neighboursResult() mutant {
 	return mutant{"batch-answers-the-neighbour", append(lostCommit(), sign{"applied-once", "was told another"}), []edit{
-		{"internal/gateway/batch.go", "m.result = result.Results[i]", "m.result = result.Results[(i+1)%len(result.Results)]"},
+		{"internal/gateway/commit/batch.go", "m.result = result.Results[i]", "m.result = result.Results[(i+1)%len(result.Results)]"},
 	}}
 }

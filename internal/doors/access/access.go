@@ -16,7 +16,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -150,7 +150,7 @@ func (c Caller) Name() string { return c.name }
 func (c Caller) Anonymous() bool { return !c.guard.Open() && c.accessKey == cluster.Anonymous }
 
 // Context returns the context to give to the gateway, which records who commits.
-func (c Caller) Context(ctx context.Context) context.Context { return gateway.WithCaller(ctx, c.name) }
+func (c Caller) Context(ctx context.Context) context.Context { return admit.WithCaller(ctx, c.name) }
 
 // While returns the context for an order that the root must be asked about. It is obeyed only if `allowed` still passes then.
 func While(ctx context.Context, allowed func() error) context.Context {

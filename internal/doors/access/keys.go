@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -45,7 +45,7 @@ func (g *Guard) CreateKey(ctx context.Context, r *varvepb.CreateKeyRequest) (*va
 		if earlier != nil {
 			return earlier, nil
 		}
-		return made, gateway.CheckMeant(ctx, m, r.Grants...)
+		return made, bind.CheckMeant(ctx, m, r.Grants...)
 	})
 	if err == nil {
 		key.SecretKey = g.Secret(key.AccessKey)
@@ -60,7 +60,7 @@ func (g *Guard) UpdateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*va
 		if err != nil {
 			return nil, err
 		}
-		return cluster.Granted(key, r.Grants...), gateway.CheckMeant(ctx, m, r.Grants...)
+		return cluster.Granted(key, r.Grants...), bind.CheckMeant(ctx, m, r.Grants...)
 	})
 }
 
@@ -126,8 +126,8 @@ func (g *Guard) SetPublic(ctx context.Context, r *varvepb.SetPublicRequest) (*va
 		if m.Namespace(r.Namespace) == nil {
 			return nil, cmp.Or(names.CheckNamespace(r.Namespace), error(errs.New(errs.NotFound, "there is no namespace %.80q", r.Namespace)))
 		}
-		gateway.NoteFound(ctx, m.Namespace(r.Namespace))
-		return cluster.Granted(m.Key(cluster.Anonymous), grant), gateway.CheckMeant(ctx, m, grant)
+		bind.NoteFound(ctx, m.Namespace(r.Namespace))
+		return cluster.Granted(m.Key(cluster.Anonymous), grant), bind.CheckMeant(ctx, m, grant)
 	})
 	return &varvepb.SetPublicResponse{}, err
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -112,7 +112,7 @@ func TestARightThatIsMeantForOneNamespaceIsNotGivenInItsSuccessor(t *testing.T) 
 		for nth, moment := range []string{"never", "before the look at the map", "before the command"} {
 			t.Run(name+" "+moment, func(t *testing.T) {
 				r := newRacedRoot(t, nth)
-				err := order(gateway.WithSame(t.Context(), &gateway.Same{IDs: map[string]uint64{"tiles": r.id}}), r.Guard, math.MaxUint64)
+				err := order(bind.WithSame(t.Context(), &bind.Same{IDs: map[string]uint64{"tiles": r.id}}), r.Guard, math.MaxUint64)
 				if nth == 0 {
 					wantCode(t, err, "")
 					return

@@ -23,6 +23,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -206,15 +208,15 @@ func (d *door) commit(ctx context.Context, r *varvepb.CommitRequest) (*varvepb.O
 	for _, change := range r.Changes {
 		size += len(change.GetPut().GetContent())
 	}
-	p, err := d.gateway.Begin(ctx, gateway.Destination{Namespace: r.Namespace, Transaction: r.Transaction, Protection: r.Protection}, int64(size))
+	p, err := d.gateway.Commits.Begin(ctx, commit.Destination{Namespace: r.Namespace, Transaction: r.Transaction, Protection: r.Protection}, int64(size))
 	if err != nil {
 		return nil, err
 	}
 	defer p.Close()
 	for _, change := range r.Changes {
-		var content gateway.Content
+		var content upload.Content
 		if put := change.GetPut(); put != nil {
-			content, put.Content = gateway.Whole{Reader: bytes.NewReader(put.Content)}, nil
+			content, put.Content = upload.Whole{Reader: bytes.NewReader(put.Content)}, nil
 		}
 		if err := p.Add(change, content); err != nil {
 			return nil, err

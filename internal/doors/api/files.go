@@ -18,7 +18,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -38,7 +39,7 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if _, _, err := readQuery(r); err != nil {
 		return err
 	}
-	download, partial, err := d.openFile(r, caller, gateway.Address{Namespace: namespace, Ref: ref, Path: path})
+	download, partial, err := d.openFile(r, caller, read.Address{Namespace: namespace, Ref: ref, Path: path})
 	if err != nil {
 		return err
 	}
@@ -74,16 +75,16 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 }
 
 // openFile opens the range that is asked for, or the whole file if that is not the one which If-Range names. A date names none.
-func (d *door) openFile(r *http.Request, caller access.Caller, a gateway.Address) (download *gateway.Download, partial bool, err error) {
+func (d *door) openFile(r *http.Request, caller access.Caller, a read.Address) (download *read.Download, partial bool, err error) {
 	if err := checkReadHeaders(r); err != nil {
 		return nil, false, err
 	}
 	ctx := access.While(caller.Context(r.Context()), func() error { return caller.MayRead(r.Context(), a.Namespace, a.Ref) })
-	asked, open := r.Header.Get("Range"), d.gateway.Open
+	asked, open := r.Header.Get("Range"), d.gateway.Reads.Open
 	if r.Method == http.MethodHead {
-		open = d.gateway.Peek
+		open = d.gateway.Reads.Peek
 	}
-	if a.Range, err = gateway.ParseRange(asked); err != nil {
+	if a.Range, err = read.ParseRange(asked); err != nil {
 		return nil, false, err
 	}
 	if download, err = open(ctx, a); err != nil || asked == "" {
@@ -93,7 +94,7 @@ func (d *door) openFile(r *http.Request, caller access.Caller, a gateway.Address
 		return download, download.File.Size > 0 || a.Range.Offset > 0, nil // An empty file's head and tail are all of it.
 	}
 	download.Close()
-	a.Range = gateway.Range{Length: math.MaxUint64}
+	a.Range = read.Range{Length: math.MaxUint64}
 	download, err = open(ctx, a)
 	return download, false, err
 }
@@ -102,7 +103,7 @@ func (d *door) openFile(r *http.Request, caller access.Caller, a gateway.Address
 // can still be an error.
 type fileReply struct {
 	w                http.ResponseWriter
-	download         *gateway.Download
+	download         *read.Download
 	partial, started bool
 	// allowed is asked as the bytes go, so that a long download ends with its key.
 	allowed func() error
@@ -133,7 +134,7 @@ func (f *fileReply) start() {
 	f.w.WriteHeader(http.StatusPartialContent)
 }
 
-func describeFile(h http.Header, d *gateway.Download) {
+func describeFile(h http.Header, d *read.Download) {
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Last-Modified", time.UnixMilli(d.File.ModifiedUnixMs).UTC().Format(http.TimeFormat))
 	h.Set("Etag", `"`+d.File.Etag+`"`)
@@ -171,7 +172,7 @@ func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if want := r.Header.Get(varvepb.HeaderSHA256); want != "" {
 		content = hashedBody{content, sha256.New(), want}
 	}
-	if err := p.Add(change, gateway.Whole{Reader: content}); err != nil {
+	if err := p.Add(change, upload.Whole{Reader: content}); err != nil {
 		return err
 	}
 	outcome, err := commitIfAllowed(r, caller, where, p, options)

@@ -17,7 +17,7 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 	g := d.gateway
 	w := withdrawals{d.guard, f}
 	listLost := func(ctx context.Context, r *varvepb.ListLostRequest) (*varvepb.ListLostResponse, error) {
-		return g.ListLost(ctx, r, f.Unmarked(ctx))
+		return g.Reads.ListLost(ctx, r, f.Unmarked(ctx))
 	}
 	return map[string]endpoint{
 		"Status":     method(f.Status, operator),
@@ -32,29 +32,29 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
 		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),
-		"UpdateNamespace": method(g.UpdateNamespace, named[*varvepb.UpdateNamespaceRequest](access.Admin)),
+		"UpdateNamespace": method(g.Commits.UpdateNamespace, named[*varvepb.UpdateNamespaceRequest](access.Admin)),
 		"DeleteNamespace": method(g.DeleteNamespace, named[*varvepb.DeleteNamespaceRequest](access.Admin)),
 		"SetPublic":       method(w.setPublic, owner),
-		"DeleteSnapshot":  method(g.DeleteSnapshot, owner),
+		"DeleteSnapshot":  method(g.Commits.DeleteSnapshot, owner),
 		"Audit":           method(g.Audit, owner),
 
 		"Commit":            d.admitCommit(methodUpTo(maxCommitBytes, d.commit, writer)),
-		"FindBlocks":        method(g.FindBlocks, writer),
-		"CommitTransaction": method(g.CommitTransaction, writer),
-		"ListTransactions":  method(g.ListTransactions, lister),
-		"CreateSnapshot":    method(g.CreateSnapshot, writer),
-		"Settle":            method(g.Settle, writer),
+		"FindBlocks":        method(g.Reads.FindBlocks, writer),
+		"CommitTransaction": method(g.Commits.CommitTransaction, writer),
+		"ListTransactions":  method(g.Reads.ListTransactions, lister),
+		"CreateSnapshot":    method(g.Commits.CreateSnapshot, writer),
+		"Settle":            method(g.Commits.Settle, writer),
 
-		"BeginTransaction": method(g.BeginTransaction, beginner),
-		"RenewTransaction": method(g.RenewTransaction, d.holder),
-		"AbortTransaction": method(g.AbortTransaction, d.holder),
+		"BeginTransaction": method(g.Commits.BeginTransaction, beginner),
+		"RenewTransaction": method(g.Commits.RenewTransaction, d.holder),
+		"AbortTransaction": method(g.Commits.AbortTransaction, d.holder),
 
-		"GetNamespace":   method(g.GetNamespace, named[*varvepb.GetNamespaceRequest](access.Read)),
-		"Stat":           method(g.Stat, readerAtRef),
-		"List":           method(g.List, readerAtRef),
-		"Log":            method(g.Log, readerAtRef),
-		"Diff":           method(g.Diff, readerAtBothRefs),
-		"ListSnapshots":  method(g.ListSnapshots, reader),
+		"GetNamespace":   method(g.Namespaces.GetNamespace, named[*varvepb.GetNamespaceRequest](access.Read)),
+		"Stat":           method(g.Reads.Stat, readerAtRef),
+		"List":           method(g.Reads.List, readerAtRef),
+		"Log":            method(g.Reads.Log, readerAtRef),
+		"Diff":           method(g.Reads.Diff, readerAtBothRefs),
+		"ListSnapshots":  method(g.Reads.ListSnapshots, reader),
 		"ListLost":       method(listLost, reader),
 		"ListNamespaces": (*door).listNamespaces,
 	}
@@ -123,7 +123,7 @@ func (d *door) holder(ctx context.Context, c access.Caller, r *varvepb.Transacti
 	if !onlyReads(c, r.Namespace) {
 		return writer(ctx, c, r)
 	}
-	open, err := d.gateway.ListTransactions(ctx, &varvepb.ListTransactionsRequest{Namespace: r.Namespace})
+	open, err := d.gateway.Reads.ListTransactions(ctx, &varvepb.ListTransactionsRequest{Namespace: r.Namespace})
 	own := func(t *varvepb.Transaction) bool {
 		return t.Ref == r.Transaction && t.State == "read-only" && t.Author == c.Name()
 	}

@@ -15,7 +15,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -63,7 +64,7 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 }
 
 // begin starts a publish to "namespace" or "namespace@txn-…".
-func (d *door) begin(w http.ResponseWriter, r *http.Request, caller access.Caller, where string, query url.Values, mostBytes int64) (*gateway.Publish, error) {
+func (d *door) begin(w http.ResponseWriter, r *http.Request, caller access.Caller, where string, query url.Values, mostBytes int64) (*commit.Publish, error) {
 	namespace, ref, err := splitRef(where)
 	if err != nil {
 		return nil, err
@@ -72,15 +73,15 @@ func (d *door) begin(w http.ResponseWriter, r *http.Request, caller access.Calle
 		return nil, err
 	}
 	d.nameGateways(w, namespace)
-	to := gateway.Destination{Namespace: namespace, Transaction: ref, Protection: query.Get("protection"), Hold: query.Has("hold")}
+	to := commit.Destination{Namespace: namespace, Transaction: ref, Protection: query.Get("protection"), Hold: query.Has("hold")}
 	if to.Hold && (ref == "" || query.Get("hold") != "true") {
 		return nil, errs.New(errs.Invalid, "hold can only be true, and only in a transaction")
 	}
-	return d.gateway.Begin(caller.Context(r.Context()), to, mostBytes)
+	return d.gateway.Commits.Begin(caller.Context(r.Context()), to, mostBytes)
 }
 
 // commitIfAllowed asks again, since an upload can outlast its key.
-func commitIfAllowed(r *http.Request, caller access.Caller, where string, p *gateway.Publish, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+func commitIfAllowed(r *http.Request, caller access.Caller, where string, p *commit.Publish, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
 	namespace, _, _ := strings.Cut(where, "@")
 	if err := caller.May(r.Context(), access.Write, namespace); err != nil {
 		return nil, err
@@ -123,13 +124,13 @@ func readQuery(r *http.Request, known ...string) (url.Values, int64, error) {
 		return query, int64(size), nil
 	}
 	if r.ContentLength < 0 {
-		return query, gateway.UnknownSize, nil
+		return query, upload.UnknownSize, nil
 	}
 	return query, r.ContentLength, nil
 }
 
 // addChanges reads a publish's body to its end, and returns its last part.
-func addChanges(p *gateway.Publish, body parts) (*varvepb.CommitOptions, error) {
+func addChanges(p *commit.Publish, body parts) (*varvepb.CommitOptions, error) {
 	for {
 		part, err := body.next()
 		if err != nil {
@@ -142,7 +143,7 @@ func addChanges(p *gateway.Publish, body parts) (*varvepb.CommitOptions, error) 
 			}
 			return part.Commit, nil
 		case *varvepb.PublishPart_Change:
-			var content gateway.Content
+			var content upload.Content
 			if put := part.Change.GetPut(); len(put.GetContent()) > 0 {
 				return nil, errs.New(errs.Invalid, "in a publish, a file's bytes follow its change")
 			} else if put != nil {
@@ -205,7 +206,7 @@ func (f *fileParts) Read(buffer []byte) (int, error) {
 		case *varvepb.PublishPart_DataBytes:
 			f.leftBytes = part.DataBytes
 		case *varvepb.PublishPart_Known:
-			f.skipped, err = gateway.ParseBlock(part.Known)
+			f.skipped, err = upload.ParseBlock(part.Known)
 			return 0, cmp.Or(err, io.EOF)
 		case *varvepb.PublishPart_EndCrc32C:
 			if part.EndCrc32C != f.sum {

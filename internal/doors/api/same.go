@@ -7,13 +7,13 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // withSame keeps a request to the namespaces that it names by their IDs.
 func withSame(r *http.Request) (*http.Request, error) {
-	same := &gateway.Same{}
+	same := &bind.Same{}
 	for each := range strings.FieldsSeq(strings.Join(r.Header[varvepb.HeaderNamespace], " ")) {
 		name, digits, _ := strings.Cut(each, "=")
 		id, err := strconv.ParseUint(digits, 10, 64)
@@ -25,12 +25,12 @@ func withSame(r *http.Request) (*http.Request, error) {
 		}
 		same.IDs[name] = id
 	}
-	return r.WithContext(gateway.WithSame(r.Context(), same)), nil
+	return r.WithContext(bind.WithSame(r.Context(), same)), nil
 }
 
 // nameFound says which namespace a request has been answered from.
 func nameFound(ctx context.Context, w http.ResponseWriter) {
-	if ns := gateway.Found(ctx); ns != nil {
+	if ns := bind.Found(ctx); ns != nil {
 		w.Header().Set(varvepb.HeaderNamespace, ns.Name+"="+strconv.FormatUint(ns.Id, 10))
 	}
 }

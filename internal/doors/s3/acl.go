@@ -43,7 +43,7 @@ func (r *request) acl() any {
 func (r *request) getBucketACL() error { return r.describeBucket(r.acl()) }
 
 func (r *request) getObjectACL() error {
-	if _, err := r.find(r.gateway.Peek, r.address(pb.Detail_DETAIL_OBJECT)); err != nil {
+	if _, err := r.find(r.gateway.Reads.Peek, r.address(pb.Detail_DETAIL_OBJECT)); err != nil {
 		return err
 	}
 	return r.reply(r.acl())

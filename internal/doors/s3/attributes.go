@@ -15,7 +15,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -40,7 +40,7 @@ func (r *request) attributes() (*varvepb.Put, *pb.Object, error) {
 			put.Metadata[strings.ToLower(name)], metadataBytes = value, metadataBytes+len(name)+len(value)
 		}
 	}
-	for _, name := range gateway.KeptHeaders() {
+	for _, name := range commit.KeptHeaders() {
 		value := strings.Join(r.Header[name], ",")
 		if name == "Content-Encoding" {
 			value = withoutChunking(value)
@@ -52,8 +52,8 @@ func (r *request) attributes() (*varvepb.Put, *pb.Object, error) {
 	switch kept := strings.Join(o.Headers, " "); {
 	case metadataBytes > maxMetadataBytes:
 		return nil, nil, s3err.GetMetadataTooLargeErr(metadataBytes, maxMetadataBytes)
-	case len(kept) > gateway.MaxKeptHeaderBytes || !utf8.ValidString(kept):
-		return nil, nil, invalidArgument("an object's headers are at most %d bytes of UTF-8", gateway.MaxKeptHeaderBytes)
+	case len(kept) > commit.MaxKeptHeaderBytes || !utf8.ValidString(kept):
+		return nil, nil, invalidArgument("an object's headers are at most %d bytes of UTF-8", commit.MaxKeptHeaderBytes)
 	}
 	return put, o, nil
 }
@@ -73,7 +73,7 @@ func metadataList(metadata map[string]string) (list []string) {
 
 // getTagging is for the tools that ask before they copy. No object has tags.
 func (r *request) getTagging() error {
-	if _, err := r.find(r.gateway.Peek, r.address(pb.Detail_DETAIL_OBJECT)); err != nil {
+	if _, err := r.find(r.gateway.Reads.Peek, r.address(pb.Detail_DETAIL_OBJECT)); err != nil {
 		return err
 	}
 	return r.reply(s3response.Tagging{})
@@ -123,7 +123,7 @@ func (r *request) getAttributes() error {
 	if err = cmp.Or(err, pageErr); err != nil {
 		return err
 	}
-	d, err := r.find(r.gateway.Peek, r.address(pb.Detail_DETAIL_BLOCKS))
+	d, err := r.find(r.gateway.Reads.Peek, r.address(pb.Detail_DETAIL_BLOCKS))
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -42,7 +42,7 @@ const (
 
 // body is an object's bytes on their way in. It reports its end only if it had its length, signature and checksums.
 type body struct {
-	// size is gateway.UnknownSize if the sender did not say.
+	// size is upload.UnknownSize if the sender did not say.
 	size, read int64
 	from       io.Reader
 	md5        *etagHash
@@ -132,7 +132,7 @@ func (b *body) Read(buffer []byte) (n int, _ error) {
 	switch {
 	case b.read > maxPutBytes:
 		b.end = s3err.GetEntityTooLargeErr(b.read, maxPutBytes)
-	case b.size != gateway.UnknownSize && (b.read > b.size || b.read < b.size && errors.Is(b.end, io.EOF)):
+	case b.size != upload.UnknownSize && (b.read > b.size || b.read < b.size && errors.Is(b.end, io.EOF)):
 		b.end = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	case errors.Is(b.end, io.EOF) && b.contentMD5 != "":
 		if sum := base64.StdEncoding.EncodeToString(b.md5.sum()); sum != b.contentMD5 {
@@ -143,7 +143,7 @@ func (b *body) Read(buffer []byte) (n int, _ error) {
 	return n, b.end
 }
 
-// Skipped makes it a gateway.Content.
+// Skipped makes it a upload.Content.
 func (b *body) Skipped() *blockpb.Block { return nil }
 
 // verdict follows whoever has read the body, and failed with err or not. What was wrong with the body comes first.
@@ -175,7 +175,7 @@ func (r *request) readXML(document any) error {
 	text, err := io.ReadAll(io.LimitReader(b, smallXMLBytes))
 	if b.end == nil {
 		flow, held := admission.Flow{Key: r.caller.Name()}, b.size
-		if held == gateway.UnknownSize {
+		if held == upload.UnknownSize {
 			held = maxXMLBytes
 		}
 		if err := r.xmlBytes.Take(r.ctx, flow, held, 0); err != nil {

@@ -48,7 +48,7 @@ func (r *request) listBuckets() error {
 // checkBucket returns nil if there is such a bucket.
 func (r *request) checkBucket(l location) error {
 	// Any question would do, and this one has a short answer.
-	_, err := r.gateway.ListObjects(r.ctx, l.namespace, l.ref, &pb.ListObjects{Prefix: "/"})
+	_, err := r.gateway.Reads.ListObjects(r.ctx, l.namespace, l.ref, &pb.ListObjects{Prefix: "/"})
 	return err
 }
 
@@ -83,7 +83,7 @@ func (r *request) createBucket() error {
 		return err
 	case r.checkBucket(r.location) == nil:
 		return nil // Another request was first.
-	case r.gateway.NameRests(r.namespace):
+	case r.gateway.Namespaces.NameRests(r.namespace):
 		return err // This is OperationAborted, as at S3. Tools take the other code for success.
 	}
 	return refusal(http.StatusConflict, "BucketAlreadyExists", "%s", errs.From(err, "").Message)

@@ -84,7 +84,7 @@ func (r *request) findEarlier(failure error) (*pb.Key, error) {
 	case r.outcome != nil && !r.outcome.Replayed || r.sharesIDs() && !refused:
 		return nil, failure
 	}
-	earlier, err := r.gateway.FindCall(r.ctx, r.namespace, &pb.FindCall{Call: r.call(nil), Attempt: r.attempt()})
+	earlier, err := r.gateway.Reads.FindCall(r.ctx, r.namespace, &pb.FindCall{Call: r.call(nil), Attempt: r.attempt()})
 	switch {
 	case earlier != nil && r.sharesIDs():
 		return nil, errWhoseCall()
@@ -107,7 +107,7 @@ func (r *request) checkStanding(changes []*pb.Change) (version uint64, _ error) 
 		return 0, errWhoseCall()
 	}
 	for _, change := range changes {
-		d, err := r.gateway.Peek(r.ctx, locate(r.bucket, change.Change.Path).address(pb.Detail_DETAIL_OBJECT))
+		d, err := r.gateway.Reads.Peek(r.ctx, locate(r.bucket, change.Change.Path).address(pb.Detail_DETAIL_OBJECT))
 		put, o := change.Change.GetPut(), change.Object
 		if put == nil && noSuchKey(err) {
 			continue

@@ -9,7 +9,7 @@ import (
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
 
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -69,7 +69,7 @@ func parseDate(text string) *time.Time {
 }
 
 // checkRead holds an object against the conditions whose names have the prefix.
-func (r *request) checkRead(d *gateway.Download, prefix string) error {
+func (r *request) checkRead(d *read.Download, prefix string) error {
 	etag := d.Object().Etag
 	conditions := backend.PreConditions{IfModSince: parseDate(r.Header.Get(prefix + "If-Modified-Since"))}
 	if since := conditions.IfModSince; since != nil && since.After(time.Now()) && prefix == "" {
@@ -93,6 +93,6 @@ func (r *request) checkRead(d *gateway.Download, prefix string) error {
 }
 
 // matchesWeakly is for If-None-Match, where a proxy's W/"…" stands for the ETag too.
-func matchesWeakly(condition string, d *gateway.Download) bool {
+func matchesWeakly(condition string, d *read.Download) bool {
 	return matches(strings.ReplaceAll(condition, `W/"`, `"`), d)
 }

@@ -18,7 +18,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -29,7 +30,7 @@ const headerSourceVersionID = headerCopySource + "-Version-Id"
 // source is what a copy reads.
 type source struct {
 	location
-	*gateway.Download
+	*read.Download
 	versionID string
 }
 
@@ -53,7 +54,7 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 	if err := route.Permitted(r.ctx); err != nil {
 		return nil, err
 	}
-	if s.Download, err = r.openVersion(r.gateway.Peek, s.address(detail), versionID); err != nil {
+	if s.Download, err = r.openVersion(r.gateway.Reads.Peek, s.address(detail), versionID); err != nil {
 		return nil, s.explainAbsence(err)
 	}
 	if r.checkRead(s.Download, copySourcePrefix) != nil {
@@ -64,8 +65,8 @@ func (r *request) findSource(detail pb.Detail) (*source, error) {
 }
 
 // stream gives write a range of the source as a body.
-func (r *request) stream(s *source, part gateway.Range, algorithm string, write func(*body) error) error {
-	d, err := r.gateway.Open(r.ctx, s.Again(part))
+func (r *request) stream(s *source, part read.Range, algorithm string, write func(*body) error) error {
+	d, err := r.gateway.Reads.Open(r.ctx, s.Again(part))
 	if err != nil {
 		return overwritten(err)
 	}
@@ -99,7 +100,7 @@ func (r *request) copyOnce(name string, write func() (*pb.Object, error)) error 
 	asked := r.Header.Clone()
 	maps.DeleteFunc(asked, func(name string, _ []string) bool {
 		return !strings.HasPrefix(name, headerCopySource) && !strings.HasPrefix(name, metadataPrefix) && !strings.HasPrefix(name, checksumPrefix) &&
-			name != "X-Amz-Metadata-Directive" && name != "Content-Type" && !slices.Contains(gateway.KeptHeaders(), name)
+			name != "X-Amz-Metadata-Directive" && name != "Content-Type" && !slices.Contains(commit.KeptHeaders(), name)
 	})
 	r.asked = fmt.Sprintf("copy %q %q %q", r.key, r.query.Get("partNumber"), asked)
 	r.keep = func(o *pb.Object) []byte {
@@ -150,7 +151,7 @@ func (r *request) copyObject() (*pb.Object, error) {
 		r.mayBeSlow()
 		err = r.writeObject(change, nil)
 	} else {
-		err = r.stream(s, gateway.Range{Length: math.MaxUint64}, algorithm, func(b *body) error { return r.writeObject(change, b) })
+		err = r.stream(s, read.Range{Length: math.MaxUint64}, algorithm, func(b *body) error { return r.writeObject(change, b) })
 	}
 	return o, err
 }
@@ -172,7 +173,7 @@ func (r *request) copyPart(algorithm string, write func(*body) error) error {
 		return err
 	}
 	asked := r.Header.Get(headerCopySource + "-Range")
-	part, err := gateway.ParseRange(asked)
+	part, err := read.ParseRange(asked)
 	switch {
 	case asked == "":
 	case err != nil || part.FromEnd || part.Length == math.MaxUint64:

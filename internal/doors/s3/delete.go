@@ -200,7 +200,7 @@ func (r *request) planDeletion(d *deletion, all []*deletion) (*pb.Change, error)
 	if gone.MissingOk {
 		return change, nil
 	}
-	found, err := r.gateway.Peek(r.ctx, locate(r.bucket, d.Key).address(pb.Detail_DETAIL_OBJECT))
+	found, err := r.gateway.Reads.Peek(r.ctx, locate(r.bucket, d.Key).address(pb.Detail_DETAIL_OBJECT))
 	switch {
 	case err != nil && !noSuchKey(err):
 		return nil, err
@@ -234,7 +234,7 @@ func errHistory() error {
 // checkNoneUncovered lets tools empty a bucket by deleting every version that they list. That deletes the newest, as a
 // commit. It is refused where S3 would bring an older version back, since the outcome would then be another.
 func (r *request) checkNoneUncovered(newest *deletion, all []*deletion) error {
-	page, err := r.gateway.ListObjects(r.ctx, r.namespace, r.ref, &pb.ListObjects{
+	page, err := r.gateway.Reads.ListObjects(r.ctx, r.namespace, r.ref, &pb.ListObjects{
 		Prefix: newest.Key, After: newest.Key, AfterVersion: ^uint64(0), Versions: true, Limit: uint32(1 + countOf(newest.Key, all)),
 	})
 	for _, entry := range page.GetEntries() {

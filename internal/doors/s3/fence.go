@@ -75,7 +75,7 @@ func (r *request) fence(answer string) error {
 	if r.turnNumber() == 0 || r.sharesIDs() && !r.isRetry() {
 		return nil // Its like is a forked process's own write.
 	}
-	applied, err := r.gateway.Fence(r.ctx, r.namespace, r.turn())
+	applied, err := r.gateway.Commits.Fence(r.ctx, r.namespace, r.turn())
 	if applied || err != nil && (r.isRetry() || !errs.Is(err, errs.NotFound)) {
 		return errOtherAttempt(answer)
 	}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -22,12 +22,12 @@ import (
 const overridePrefix = "response-"
 
 // address is of none of the object's bytes, until it is given a range.
-func (l location) address(detail pb.Detail) gateway.Address {
-	return gateway.Address{Namespace: l.namespace, Ref: l.ref, Path: l.key, Detail: detail}
+func (l location) address(detail pb.Detail) read.Address {
+	return read.Address{Namespace: l.namespace, Ref: l.ref, Path: l.key, Detail: detail}
 }
 
 // find opens the request's object. A key that no file can have is simply absent.
-func (r *request) find(open opener, a gateway.Address) (*gateway.Download, error) {
+func (r *request) find(open opener, a read.Address) (*read.Download, error) {
 	d, err := r.openVersion(open, a, r.query.Get("versionId"))
 	if errs.Is(err, errs.Invalid) {
 		return nil, cmp.Or(r.checkBucket(r.location), error(s3err.GetAPIError(s3err.ErrNoSuchKey)))
@@ -36,12 +36,12 @@ func (r *request) find(open opener, a gateway.Address) (*gateway.Download, error
 }
 
 // modified is in whole seconds, as the dates are that it is compared with.
-func modified(d *gateway.Download) time.Time { return time.Unix(d.File.ModifiedUnixMs/1000, 0).UTC() }
+func modified(d *read.Download) time.Time { return time.Unix(d.File.ModifiedUnixMs/1000, 0).UTC() }
 
 // objectReply holds its headers back until there are verified bytes to send, so that an early failure can still be an error.
 type objectReply struct {
 	*request
-	download *gateway.Download
+	download *read.Download
 	// checksum is that of the bytes to be sent, if it is known.
 	checksum         string
 	partial, started bool
@@ -54,9 +54,9 @@ func (r *request) getObject() error {
 			return s3err.GetAPIError(s3err.ErrAnonymousResponseHeaders)
 		}
 	}
-	reply, open := &objectReply{request: r}, r.gateway.Open
+	reply, open := &objectReply{request: r}, r.gateway.Reads.Open
 	if r.Method == http.MethodHead {
-		open = r.gateway.Peek
+		open = r.gateway.Reads.Peek
 	}
 	choose := reply.openRange
 	if r.query.Has("partNumber") {
@@ -85,7 +85,7 @@ func (r *request) getObject() error {
 // The reply then shows that it is the whole.
 func (o *objectReply) openRange(open opener) (err error) {
 	a, asked := o.address(pb.Detail_DETAIL_OBJECT), o.Header.Get("Range")
-	if a.Range, err = gateway.ParseRange(asked); err == nil && asked != "" {
+	if a.Range, err = read.ParseRange(asked); err == nil && asked != "" {
 		if o.download, err = o.find(open, a); err != nil {
 			return err
 		}
@@ -95,7 +95,7 @@ func (o *objectReply) openRange(open opener) (err error) {
 		}
 		o.download.Close()
 	}
-	a.Range = gateway.Range{Length: math.MaxUint64}
+	a.Range = read.Range{Length: math.MaxUint64}
 	if o.download, err = o.find(open, a); err == nil {
 		o.checksum = o.download.Object().Checksum
 	}
@@ -109,7 +109,7 @@ func (o *objectReply) openPart(open opener) error {
 	} else if o.Header.Get("Range") != "" {
 		return s3err.GetAPIError(s3err.ErrRangeAndPartNumber)
 	}
-	whole, err := o.find(o.gateway.Peek, o.address(pb.Detail_DETAIL_BLOCKS))
+	whole, err := o.find(o.gateway.Reads.Peek, o.address(pb.Detail_DETAIL_BLOCKS))
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (o *objectReply) openPart(open opener) error {
 	if number > len(parts) {
 		return refusal(http.StatusBadRequest, "InvalidPart", "the object has %d parts", len(parts))
 	}
-	part := gateway.Range{Length: parts[number-1].Size}
+	part := read.Range{Length: parts[number-1].Size}
 	for _, before := range parts[:number-1] {
 		part.Offset += before.Size
 	}
@@ -185,7 +185,7 @@ func (o *objectReply) start() {
 	}
 }
 
-func setAttributes(h http.Header, d *gateway.Download) {
+func setAttributes(h http.Header, d *read.Download) {
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Content-Type", cmp.Or(d.File.ContentType, "binary/octet-stream"))
 	h.Set("Content-Security-Policy", "sandbox") // Whatever type it claims, a browser must not run it.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -51,7 +51,7 @@ func (r *request) fill(l *listing, from *pb.Listing, versions bool) error {
 		if names.IsMoving(ref) && l.last.At != 0 {
 			ref = names.VersionRef(l.last.At)
 		}
-		page, err := r.gateway.ListObjects(r.ctx, r.namespace, ref, &pb.ListObjects{
+		page, err := r.gateway.Reads.ListObjects(r.ctx, r.namespace, ref, &pb.ListObjects{
 			Prefix: l.prefix, Delimiter: l.delimiter, After: l.last.After, AfterVersion: l.last.AfterVersion,
 			Limit: uint32(l.limit - l.count()), Versions: versions, Began: l.last.Began,
 		})
@@ -102,7 +102,7 @@ func (r *request) next(l *listing) *string {
 	if !l.last.More {
 		return nil
 	}
-	marker := fmt.Sprintf("%s%s%d.%d", l.last.After, markerSeparator, l.last.At, gateway.Found(r.ctx).GetId())
+	marker := fmt.Sprintf("%s%s%d.%d", l.last.After, markerSeparator, l.last.At, bind.Found(r.ctx).GetId())
 	if l.last.Began != 0 {
 		marker += fmt.Sprint(".", l.last.Began)
 	}
@@ -193,7 +193,7 @@ func (r *request) listObjectsV2() error {
 		result.ContinuationToken = &token
 	}
 	if l.last.More {
-		next := fmt.Sprintf("%d.%d.%d/%s", l.last.At, gateway.Found(r.ctx).GetId(), l.last.Began, l.last.After)
+		next := fmt.Sprintf("%d.%d.%d/%s", l.last.At, bind.Found(r.ctx).GetId(), l.last.Began, l.last.After)
 		result.NextContinuationToken = new(base64.RawURLEncoding.EncodeToString([]byte(next)))
 	}
 	return r.reply(result)
@@ -217,5 +217,5 @@ func parseToken(token string) (_ *pb.Listing, namespaceID uint64, _ error) {
 
 // keepTo has the rest of the request mean the namespace of that ID. With 0 it means whichever has the name.
 func (r *request) keepTo(namespaceID uint64) {
-	r.ctx = gateway.WithSame(r.ctx, &gateway.Same{IDs: map[string]uint64{r.namespace: namespaceID}})
+	r.ctx = bind.WithSame(r.ctx, &bind.Same{IDs: map[string]uint64{r.namespace: namespaceID}})
 }

@@ -50,7 +50,7 @@ func (r *request) createUpload() error {
 	if r.sharesIDs() {
 		turn = nil // Its like may be a forked process's own upload.
 	}
-	id, err := r.gateway.BeginUpload(r.ctx, r.namespace, &pb.Upload{
+	id, err := r.gateway.Commits.BeginUpload(r.ctx, r.namespace, &pb.Upload{
 		Path: r.key, Transaction: r.ref, ContentType: put.ContentType, Metadata: metadataList(put.Metadata),
 		Object: o, Composite: kind == types.ChecksumTypeComposite,
 	}, turn)
@@ -78,7 +78,7 @@ func (r *request) findUpload(list *pb.ListParts) (*pb.Listing, error) {
 	if !names.IsTransaction(r.uploadID()) {
 		return nil, errs.New(errs.NotFound, "that is no upload's ID")
 	}
-	page, err := r.gateway.ListParts(r.ctx, r.namespace, r.uploadID(), list)
+	page, err := r.gateway.Reads.ListParts(r.ctx, r.namespace, r.uploadID(), list)
 	if err == nil && (page.Upload.Path != r.key || page.Upload.Transaction != r.ref) {
 		err = errs.New(errs.NotFound, "%s is an upload to another key or bucket", r.uploadID())
 	}
@@ -129,7 +129,7 @@ func (r *request) abortUpload() (err error) {
 	if _, err := r.readUpload(&pb.ListParts{}); err != nil {
 		return err
 	}
-	_, err = r.gateway.AbortTransaction(r.ctx, &varvepb.TransactionRequest{Namespace: r.namespace, Transaction: r.uploadID()})
+	_, err = r.gateway.Commits.AbortTransaction(r.ctx, &varvepb.TransactionRequest{Namespace: r.namespace, Transaction: r.uploadID()})
 	return r.noContent(r.explainUpload(err))
 }
 
@@ -177,7 +177,7 @@ func (r *request) listUploads() error {
 	if err := cmp.Or(names.CheckPrefix(list.Prefix), names.CheckPrefix(list.After), names.CheckPrefix(list.AfterRef)); err != nil {
 		return err
 	}
-	page, err := r.gateway.ListUploads(r.ctx, r.namespace, r.ref, list)
+	page, err := r.gateway.Reads.ListUploads(r.ctx, r.namespace, r.ref, list)
 	if err != nil {
 		return err
 	}

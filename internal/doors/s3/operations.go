@@ -8,7 +8,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/tidewater-imaging/varve/internal/doors/access"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 )
 
 // resource is what a request's path names.
@@ -46,7 +46,7 @@ func operations() []operation {
 	const get, head, put, post, del = http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete
 	listing := func(more ...string) []string { return append(more, "prefix", "delimiter", "encoding-type") }
 	reading := []string{"versionId", "partNumber", "response-content-type"}
-	for _, name := range gateway.KeptHeaders() {
+	for _, name := range commit.KeptHeaders() {
 		reading = append(reading, overridePrefix+strings.ToLower(name))
 	}
 	return []operation{

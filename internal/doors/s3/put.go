@@ -11,7 +11,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -29,12 +30,12 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 	if b != nil {
 		size = b.size
 	}
-	to := gateway.Destination{Namespace: r.namespace, Transaction: transaction, Call: r.call(changes[0].Object), Attempt: r.attempt()}
+	to := commit.Destination{Namespace: r.namespace, Transaction: transaction, Call: r.call(changes[0].Object), Attempt: r.attempt()}
 	if turn := r.turn(); turn != nil {
 		to.Attempt = cmp.Or(to.Attempt, &pb.Attempt{})
 		to.Attempt.Turn = turn
 	}
-	p, err := r.gateway.Begin(r.ctx, to, size)
+	p, err := r.gateway.Commits.Begin(r.ctx, to, size)
 	if err != nil {
 		return 0, err
 	}
@@ -154,7 +155,7 @@ func (r *request) addConditions(change *pb.Change, own bool) error {
 		change.Change.IfVersion = new(uint64(0))
 		return nil
 	}
-	d, err := r.gateway.Peek(r.ctx, r.address(pb.Detail_DETAIL_OBJECT))
+	d, err := r.gateway.Reads.Peek(r.ctx, r.address(pb.Detail_DETAIL_OBJECT))
 	switch {
 	case noSuchKey(err) && match == "" && !own:
 		change.Change.IfVersion = new(uint64(0))
@@ -175,7 +176,7 @@ func (r *request) addConditions(change *pb.Change, own bool) error {
 }
 
 // matches takes a condition that lists ETags, or is "*".
-func matches(condition string, d *gateway.Download) bool {
+func matches(condition string, d *read.Download) bool {
 	for etag := range strings.SplitSeq(condition, ",") {
 		if etag = strings.Trim(etag, `" `); etag == "*" || etag == d.Object().Etag {
 			return true

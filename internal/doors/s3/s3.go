@@ -145,7 +145,7 @@ func (r *request) serve() (err error) {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		r.ctx = r.gateway.WithUnboundWrite(r.ctx, r.namespace)
+		r.ctx = r.gateway.Namespaces.WithUnboundWrite(r.ctx, r.namespace)
 	}
 	if err := r.authenticate(); err != nil {
 		return err
@@ -191,7 +191,7 @@ func (r *request) authorize(op *operation) error {
 	if r.ref == "" || names.IsTransaction(r.ref) {
 		return nil
 	}
-	if branch, err := r.gateway.IsBranch(r.ctx, r.namespace, r.ref); branch || err != nil {
+	if branch, err := r.gateway.Reads.IsBranch(r.ctx, r.namespace, r.ref); branch || err != nil {
 		return err
 	}
 	return refusal(http.StatusForbidden, "AccessDenied", "%s is a version or a snapshot, and never changes", r.bucket)

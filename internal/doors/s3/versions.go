@@ -11,7 +11,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -27,7 +28,7 @@ const maxLooksAtOldest = 5
 func (r *request) versionID(version uint64) string {
 	if version == 0 {
 		return noVersionID
-	} else if ns := gateway.Found(r.ctx); ns.GetSuccessor() || r.isOldSuccessor(ns) {
+	} else if ns := bind.Found(r.ctx); ns.GetSuccessor() || r.isOldSuccessor(ns) {
 		return names.BoundRef(version, ns.Id)
 	}
 	return names.VersionRef(version)
@@ -35,13 +36,13 @@ func (r *request) versionID(version uint64) string {
 
 // isVersionID takes a bound ID in any bucket, since it can be no other's.
 func (r *request) isVersionID(id string, version uint64) bool {
-	return id == r.versionID(version) || version != 0 && id == names.BoundRef(version, gateway.Found(r.ctx).GetId())
+	return id == r.versionID(version) || version != 0 && id == names.BoundRef(version, bind.Found(r.ctx).GetId())
 }
 
 // isOldSuccessor spares a listing a search of the map for each version.
 func (r *request) isOldSuccessor(ns *clusterpb.Namespace) bool {
 	if r.searched != ns {
-		r.searched, r.oldSuccessor = ns, r.gateway.IsOldSuccessor(ns)
+		r.searched, r.oldSuccessor = ns, r.gateway.Namespaces.IsOldSuccessor(ns)
 	}
 	return r.oldSuccessor
 }
@@ -70,11 +71,11 @@ func (r *request) setAt(version uint64) {
 }
 
 // opener is the gateway's Open or Peek.
-type opener func(context.Context, gateway.Address) (*gateway.Download, error)
+type opener func(context.Context, read.Address) (*read.Download, error)
 
 // openVersion finds an object, at a version ID unless that is empty. The commit that wrote it may have expired while the object
 // lived on: at the bucket's own ref, or at least until the oldest version that is retained.
-func (r *request) openVersion(open opener, a gateway.Address, id string) (*gateway.Download, error) {
+func (r *request) openVersion(open opener, a read.Address, id string) (*read.Download, error) {
 	if id == "" {
 		return open(r.ctx, a)
 	}
@@ -85,12 +86,12 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 	if err := r.checkReached(a, version); err != nil {
 		return nil, err
 	}
-	at := func(ref string) (*gateway.Download, error) {
+	at := func(ref string) (*read.Download, error) {
 		a.Ref = ref
 		d, err := open(r.ctx, a)
 		if err == nil && !r.isVersionID(id, d.File.Version) {
 			d.Close()
-			if id == names.VersionRef(d.File.Version) && r.isOldSuccessor(gateway.Found(r.ctx)) {
+			if id == names.VersionRef(d.File.Version) && r.isOldSuccessor(bind.Found(r.ctx)) {
 				return nil, invalidArgument("a deleted bucket of this name may have given the version ID %s too; this bucket's is now %s", id, r.versionID(version))
 			}
 			another := errs.New(errs.NotFound, "it is another version")
@@ -105,7 +106,7 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 		}
 	}
 	for range maxLooksAtOldest {
-		ns, err := r.gateway.GetNamespace(r.ctx, &varvepb.GetNamespaceRequest{Name: a.Namespace})
+		ns, err := r.gateway.Namespaces.GetNamespace(r.ctx, &varvepb.GetNamespaceRequest{Name: a.Namespace})
 		if err != nil {
 			return nil, err
 		}
@@ -123,11 +124,11 @@ func (r *request) openVersion(open opener, a gateway.Address, id string) (*gatew
 }
 
 // checkReached keeps a snapshot's bucket, or any other with a ref, from serving what was written after it.
-func (r *request) checkReached(a gateway.Address, version uint64) error {
+func (r *request) checkReached(a read.Address, version uint64) error {
 	if a.Ref == "" {
 		return nil
 	}
-	page, err := r.gateway.ListObjects(r.ctx, a.Namespace, a.Ref, &pb.ListObjects{Prefix: "/"})
+	page, err := r.gateway.Reads.ListObjects(r.ctx, a.Namespace, a.Ref, &pb.ListObjects{Prefix: "/"})
 	if err == nil && version > page.At {
 		return s3err.GetNoSuchVersionErr(a.Path, r.versionID(version))
 	}
@@ -140,7 +141,7 @@ func (r *request) listVersions() error {
 		return err
 	}
 	// Its own writes have no versions, so the list would give what they have replaced or deleted as the latest.
-	if branch, err := r.gateway.IsBranch(r.ctx, r.namespace, r.ref); err != nil {
+	if branch, err := r.gateway.Reads.IsBranch(r.ctx, r.namespace, r.ref); err != nil {
 		return err
 	} else if branch || names.IsTransaction(r.ref) {
 		return notImplemented("listing the versions of a transaction or a branch; list its objects, or the namespace's versions")

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -112,7 +112,7 @@ func TestABlockReadsFromItsFallbackUntilItHasMovedAgain(t *testing.T) {
 }
 
 func (r *rig) commitChange(change *varvepb.Change) error {
-	p, err := r.gateway.Begin(r.t.Context(), gateway.Destination{Namespace: r.ns.Name}, 0)
+	p, err := r.gateway.Commits.Begin(r.t.Context(), commit.Destination{Namespace: r.ns.Name}, 0)
 	must(r.t, err)
 	defer p.Close()
 	must(r.t, p.Add(change, nil))

@@ -17,6 +17,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -113,10 +116,10 @@ func (r *rig) eventually(what string, holds func() bool) {
 // publish writes a file that holds its own path, and returns its pack.
 func (r *rig) publish(path string) *blockpb.Pack {
 	r.t.Helper()
-	p, err := r.gateway.Begin(r.t.Context(), gateway.Destination{Namespace: r.ns.Name}, gateway.UnknownSize)
+	p, err := r.gateway.Commits.Begin(r.t.Context(), commit.Destination{Namespace: r.ns.Name}, upload.UnknownSize)
 	must(r.t, err)
 	defer p.Close()
-	must(r.t, p.Add(&varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}, gateway.Whole{Reader: strings.NewReader(path)}))
+	must(r.t, p.Add(&varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}, upload.Whole{Reader: strings.NewReader(path)}))
 	_, err = p.Commit(&varvepb.CommitOptions{})
 	must(r.t, err)
 	answer, _, err := r.meta.Query(r.t.Context(), r.ns, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: path, Length: 1}}})
@@ -125,7 +128,7 @@ func (r *rig) publish(path string) *blockpb.Pack {
 }
 
 func (r *rig) read(path string) error {
-	d, err := r.gateway.Open(r.t.Context(), gateway.Address{Namespace: r.ns.Name, Path: path, Range: gateway.Range{Length: math.MaxUint64}})
+	d, err := r.gateway.Reads.Open(r.t.Context(), read.Address{Namespace: r.ns.Name, Path: path, Range: read.Range{Length: math.MaxUint64}})
 	must(r.t, err)
 	defer d.Close()
 	var got bytes.Buffer

@@ -17,6 +17,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
@@ -94,12 +96,12 @@ func newRigOn(t *testing.T, disk vfs.FS) *rig {
 }
 
 func (r *rig) put(path, content string) error {
-	p, err := r.gateway.Begin(r.t.Context(), gateway.Destination{Namespace: tiles}, int64(len(content)))
+	p, err := r.gateway.Commits.Begin(r.t.Context(), commit.Destination{Namespace: tiles}, int64(len(content)))
 	if err != nil {
 		return err
 	}
 	defer p.Close()
-	if err := p.Add(&varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}, gateway.Whole{Reader: strings.NewReader(content)}); err != nil {
+	if err := p.Add(&varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}, upload.Whole{Reader: strings.NewReader(content)}); err != nil {
 		return err
 	}
 	_, err = p.Commit(&varvepb.CommitOptions{})

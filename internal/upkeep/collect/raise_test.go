@@ -17,7 +17,7 @@ func (r *rig) raiseToFourCopies(ns *clusterpb.Namespace) {
 	r.t.Helper()
 	settings := &varvepb.Settings{Protection: new(block.Replicated), Copies: &block.Scheme{Data: 1, Parity: 3}}
 	id := &varvepb.RequestId{NamespaceId: ns.Id, Nonce: random(16)}
-	_, err := r.gateway.UpdateNamespace(r.t.Context(), &varvepb.UpdateNamespaceRequest{Name: ns.Name, Settings: settings, RequestId: id})
+	_, err := r.gateway.Commits.UpdateNamespace(r.t.Context(), &varvepb.UpdateNamespaceRequest{Name: ns.Name, Settings: settings, RequestId: id})
 	must(r.t, err)
 	r.eventually("the raise is noted", func() bool { return r.progress(ns).Raising })
 }
@@ -67,7 +67,7 @@ func TestARaiseOutlastsAStoreThatIsWrittenOffBetweenItsSurveyAndItsSwap(t *testi
 		}
 	}
 	id := &varvepb.RequestId{NamespaceId: ns.Id, Nonce: random(16)}
-	_, err = r.gateway.UpdateNamespace(t.Context(), &varvepb.UpdateNamespaceRequest{Name: ns.Name, Settings: &varvepb.Settings{Protection: new(block.Erasure)}, RequestId: id})
+	_, err = r.gateway.Commits.UpdateNamespace(t.Context(), &varvepb.UpdateNamespaceRequest{Name: ns.Name, Settings: &varvepb.Settings{Protection: new(block.Erasure)}, RequestId: id})
 	must(t, err)
 
 	// One round runs, and the test is its worker.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -66,9 +66,9 @@ func TestOldCopiesBecomeFullStripesEachBlockOnceAndWithoutTheDead(t *testing.T) 
 			r := newRig(t)
 			ns, want := r.create("tiles", c.blockBytes), files{}
 			for i := range c.packs {
-				maps.Copy(want, r.thinOut(gateway.Destination{Namespace: ns.Name}, fmt.Sprint(i, "-"), c.live+3, c.live, c.size))
+				maps.Copy(want, r.thinOut(commit.Destination{Namespace: ns.Name}, fmt.Sprint(i, "-"), c.live+3, c.live, c.size))
 			}
-			r.publish(gateway.Destination{Namespace: ns.Name, Protection: block.Replicated}, files{"asked": random(100)})
+			r.publish(commit.Destination{Namespace: ns.Name, Protection: block.Replicated}, files{"asked": random(100)})
 			live := uint64(len(want) * c.size)
 			r.awaitRecodable(ns, live)
 			nodes := r.run(firstMeta, gatewayNode, soon)
@@ -88,11 +88,11 @@ func TestOldCopiesBecomeFullStripesEachBlockOnceAndWithoutTheDead(t *testing.T) 
 func TestYoungCopiesAreNeitherRecodedNorCompactedNorOverdue(t *testing.T) {
 	r := newRig(t)
 	ns := r.create("tiles", 1<<20)
-	r.thinOut(gateway.Destination{Namespace: ns.Name}, "young", 10, 1, 50_000)
+	r.thinOut(commit.Destination{Namespace: ns.Name}, "young", 10, 1, 50_000)
 	before := r.packOf(ns, "", "young0")
 	nodes := r.run(firstMeta, gatewayNode, nil)
 	// This one is less sparse, so compaction would have come to the other first.
-	r.thinOut(gateway.Destination{Namespace: ns.Name, Protection: block.Replicated}, "asked", 10, 5, 50_000)
+	r.thinOut(commit.Destination{Namespace: ns.Name, Protection: block.Replicated}, "asked", 10, 5, 50_000)
 	r.awaitPackBytes(ns, 300_000, 750_000)
 	r.eventually("nothing is overdue", func() bool { return total(nodes).Overdue == 0 })
 	if after := r.packOf(ns, "", "young0"); after.Id.String() != before.Id.String() {
@@ -174,7 +174,7 @@ func (r *rig) markTwoStores(down bool) {
 func TestMostlyDeadCopiesAreCompactedWhileNoStripeFits(t *testing.T) {
 	r := newRig(t)
 	ns := r.create("tiles", 1<<20)
-	to := gateway.Destination{Namespace: ns.Name}
+	to := commit.Destination{Namespace: ns.Name}
 	sparse, full := r.thinOut(to, "sparse", 10, 2, 50_000), r.thinOut(to, "full", 10, 6, 50_000)
 	r.awaitPackBytes(ns, 400_000, 1_000_000)
 	r.markTwoStores(true)
@@ -212,7 +212,7 @@ func TestCopiesStayAndAreOverdueWhileNoStripeFitsAndUnreadableOnesHoldUpNoOther(
 func TestAMissingShardIsReportedByItsReaderAndACollectedOneCostsNoEntry(t *testing.T) {
 	r := newRig(t)
 	ns, want := r.create("tiles", 1<<20), files{"a": random(1000)}
-	r.publish(gateway.Destination{Namespace: ns.Name, Protection: block.Erasure}, want)
+	r.publish(commit.Destination{Namespace: ns.Name, Protection: block.Erasure}, want)
 	garbage := r.abandon(ns, firstMeta, firstMeta+1, firstMeta+2)
 	reported, err := r.packs.Report(t.Context(), ns.Id, []block.ShardName{block.NameOf(ns.Id, garbage, garbage.Shards[0])})
 	if reported.Shards != 0 || err != nil {

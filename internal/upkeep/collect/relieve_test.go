@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -134,7 +134,7 @@ func TestACopyThatWaitsForAFallbackSucceedsOnceTheLeaderHasMovedItsBlock(t *test
 	}
 	r.propose(ns, &pb.Command{Op: &pb.Command_Swap{Swap: &pb.Swap{Packs: []*blockpb.Pack{fresh}, From: []*blockpb.PackId{old.Id}}}})
 	copied := func() bool {
-		p, err := r.gateway.Begin(t.Context(), gateway.Destination{Namespace: ns.Name}, 0)
+		p, err := r.gateway.Commits.Begin(t.Context(), commit.Destination{Namespace: ns.Name}, 0)
 		must(t, err)
 		defer p.Close()
 		must(t, p.Add(&varvepb.Change{Path: "copy", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "cited"}}}, nil))

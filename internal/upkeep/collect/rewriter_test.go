@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -17,7 +17,7 @@ import (
 )
 
 // thinOut commits files together, and deletes all but `live` of them, which it returns.
-func (r *rig) thinOut(to gateway.Destination, prefix string, count, live, size int) files {
+func (r *rig) thinOut(to commit.Destination, prefix string, count, live, size int) files {
 	all, dead := files{}, files{}
 	for i := range count {
 		path := fmt.Sprint(prefix, i)
@@ -55,7 +55,7 @@ func TestAQuietNamespaceIsPackedTightlyAndEachBlockKeepsItsScheme(t *testing.T) 
 	ns, want := r.create("tiles", 64<<10), files{}
 	for i := range 6 {
 		protection := []string{block.Replicated, block.Erasure}[i%2]
-		maps.Copy(want, r.thinOut(gateway.Destination{Namespace: ns.Name, Protection: protection}, fmt.Sprint(protection, i, "-"), 10, 8, 4000))
+		maps.Copy(want, r.thinOut(commit.Destination{Namespace: ns.Name, Protection: protection}, fmt.Sprint(protection, i, "-"), 10, 8, 4000))
 	}
 	live := uint64(len(want) * 4000)
 	r.awaitPackBytes(ns, live, 60*4000)
@@ -94,7 +94,7 @@ func TestAQuietNamespaceIsPackedTightlyAndEachBlockKeepsItsScheme(t *testing.T) 
 func TestABusyNamespaceHasOnlyItsMostlyDeadPacksRewritten(t *testing.T) {
 	r := newRig(t)
 	ns := r.create("tiles", 1<<20)
-	to := gateway.Destination{Namespace: ns.Name, Protection: block.Replicated}
+	to := commit.Destination{Namespace: ns.Name, Protection: block.Replicated}
 	sparse, full := r.thinOut(to, "sparse", 10, 2, 50_000), r.thinOut(to, "full", 10, 6, 50_000)
 	r.awaitPackBytes(ns, 400_000, 1_000_000)
 	r.run(firstMeta, gatewayNode, func(c *Config) { c.QuietAfter = time.Hour })
@@ -106,7 +106,7 @@ func TestABusyNamespaceHasOnlyItsMostlyDeadPacksRewritten(t *testing.T) {
 func TestPacksThatCannotBeReadStarveNoOther(t *testing.T) {
 	r := newRig(t)
 	ns := r.create("tiles", 1<<20)
-	to := gateway.Destination{Namespace: ns.Name, Protection: block.Replicated}
+	to := commit.Destination{Namespace: ns.Name, Protection: block.Replicated}
 	// These are the emptiest, and their blocks more than fill a survey.
 	for _, prefix := range []string{"a", "b", "c"} {
 		r.thinOut(to, prefix, 900, 350, 20)
@@ -127,10 +127,10 @@ func TestACommitThatWaitsForDegradedPacksHasThemMended(t *testing.T) {
 	r := newRig(t)
 	ns := r.create("tiles", block.MaxBytes)
 	r.run(firstMeta, gatewayNode, func(c *Config) { c.LeaseLife = time.Minute })
-	begun, err := r.gateway.BeginTransaction(t.Context(), &varvepb.BeginTransactionRequest{Namespace: ns.Name})
+	begun, err := r.gateway.Commits.BeginTransaction(t.Context(), &varvepb.BeginTransactionRequest{Namespace: ns.Name})
 	must(t, err)
 	ref, want := begun.Transaction, files{"a": random(1000), "b": random(2000), "c": random(3000), "large": random(5 << 20)}
-	r.publish(gateway.Destination{Namespace: ns.Name, Transaction: ref}, want)
+	r.publish(commit.Destination{Namespace: ns.Name, Transaction: ref}, want)
 
 	large := r.packOf(ns, ref, "large")
 	var victim *clusterpb.Node
@@ -143,7 +143,7 @@ func TestACommitThatWaitsForDegradedPacksHasThemMended(t *testing.T) {
 	r.tellRoot(&clusterpb.Command{Op: &clusterpb.Command_UpdateNode{UpdateNode: &clusterpb.UpdateNode{
 		Id: victim.Id, Incarnation: victim.Incarnation, SeenEpoch: victim.Epoch, Down: new(true),
 	}}})
-	_, err = r.gateway.CommitTransaction(t.Context(), &varvepb.CommitTransactionRequest{Namespace: ns.Name, Transaction: ref})
+	_, err = r.gateway.Commits.CommitTransaction(t.Context(), &varvepb.CommitTransactionRequest{Namespace: ns.Name, Transaction: ref})
 	must(t, err)
 	for path := range want {
 		if slices.ContainsFunc(r.packOf(ns, "", path).Shards, func(s *blockpb.Shard) bool { return s.Node == victim.Id }) {

@@ -18,6 +18,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
@@ -203,9 +206,9 @@ func random(n int) []byte {
 // files has the content of each path, or nil to delete it.
 type files map[string][]byte
 
-func (r *rig) publish(to gateway.Destination, changes files) {
+func (r *rig) publish(to commit.Destination, changes files) {
 	r.t.Helper()
-	p, err := r.gateway.Begin(r.t.Context(), to, gateway.UnknownSize)
+	p, err := r.gateway.Commits.Begin(r.t.Context(), to, upload.UnknownSize)
 	must(r.t, err)
 	defer p.Close()
 	for path, data := range changes {
@@ -213,7 +216,7 @@ func (r *rig) publish(to gateway.Destination, changes files) {
 		if data == nil {
 			change.Op = &varvepb.Change_Delete{Delete: &varvepb.Delete{}}
 		}
-		must(r.t, p.Add(change, gateway.Whole{Reader: bytes.NewReader(data)}))
+		must(r.t, p.Add(change, upload.Whole{Reader: bytes.NewReader(data)}))
 	}
 	_, err = p.Commit(&varvepb.CommitOptions{})
 	must(r.t, err)
@@ -221,13 +224,13 @@ func (r *rig) publish(to gateway.Destination, changes files) {
 
 func (r *rig) commit(ns *clusterpb.Namespace, changes files) {
 	r.t.Helper()
-	r.publish(gateway.Destination{Namespace: ns.Name}, changes)
+	r.publish(commit.Destination{Namespace: ns.Name}, changes)
 }
 
 func (r *rig) wantFiles(ns *clusterpb.Namespace, want files) {
 	r.t.Helper()
 	for path, data := range want {
-		d, err := r.gateway.Open(r.t.Context(), gateway.Address{Namespace: ns.Name, Path: path, Range: gateway.Range{Length: math.MaxUint64}})
+		d, err := r.gateway.Reads.Open(r.t.Context(), read.Address{Namespace: ns.Name, Path: path, Range: read.Range{Length: math.MaxUint64}})
 		must(r.t, err)
 		var got bytes.Buffer
 		err = d.Send(r.t.Context(), &got)

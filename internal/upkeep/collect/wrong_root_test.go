@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -41,8 +41,8 @@ func TestAWrongTombstoneThatReachesTheMapHidesItsNamespace(t *testing.T) {
 	r.entomb(ns)
 	var err error
 	r.eventually("the read is answered", func() bool {
-		var d *gateway.Download
-		if d, err = r.gateway.Open(t.Context(), gateway.Address{Namespace: ns.Name, Path: "a", Range: gateway.Range{Length: 1}}); err == nil {
+		var d *read.Download
+		if d, err = r.gateway.Reads.Open(t.Context(), read.Address{Namespace: ns.Name, Path: "a", Range: read.Range{Length: 1}}); err == nil {
 			d.Close()
 		}
 		return !errs.Is(err, errs.Unavailable)

@@ -85,7 +85,7 @@ func TestAPackThatWasCollectedUnderItsRepairIsNoFailureAndOneThatIsLostIs(t *tes
 	r := newRig(t, 5)
 	ns := r.create("tiles", stripe(1, 2), 2)
 	collected, lost := r.packOf(ns, "0"), r.packOf(ns, "1")
-	_, err := r.gateway.UpdateNamespace(t.Context(), &varvepb.UpdateNamespaceRequest{Name: ns.Name, Settings: &varvepb.Settings{KeepVersions: new(uint64(1))}})
+	_, err := r.gateway.Commits.UpdateNamespace(t.Context(), &varvepb.UpdateNamespaceRequest{Name: ns.Name, Settings: &varvepb.Settings{KeepVersions: new(uint64(1))}})
 	must(t, err)
 	r.publish(ns, fileBytes, "0")
 	r.eventually("the first pack is garbage", func() bool {

@@ -16,6 +16,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -253,13 +256,13 @@ func (r *rig) create(name string, scheme *block.Scheme, files int) *space {
 
 func (r *rig) publish(ns *space, size int, paths ...string) {
 	r.t.Helper()
-	p, err := r.gateway.Begin(r.t.Context(), gateway.Destination{Namespace: ns.Name}, gateway.UnknownSize)
+	p, err := r.gateway.Commits.Begin(r.t.Context(), commit.Destination{Namespace: ns.Name}, upload.UnknownSize)
 	must(r.t, err)
 	defer p.Close()
 	for _, path := range paths {
 		ns.files[path] = make([]byte, size)
 		_, _ = rand.Read(ns.files[path])
-		must(r.t, p.Add(&varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}, gateway.Whole{Reader: bytes.NewReader(ns.files[path])}))
+		must(r.t, p.Add(&varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}, upload.Whole{Reader: bytes.NewReader(ns.files[path])}))
 	}
 	_, err = p.Commit(&varvepb.CommitOptions{})
 	must(r.t, err)
@@ -267,7 +270,7 @@ func (r *rig) publish(ns *space, size int, paths ...string) {
 
 func (r *rig) wantFile(ns *space, path string) {
 	r.t.Helper()
-	d, err := r.gateway.Open(r.t.Context(), gateway.Address{Namespace: ns.Name, Path: path, Range: gateway.Range{Length: math.MaxUint64}})
+	d, err := r.gateway.Reads.Open(r.t.Context(), read.Address{Namespace: ns.Name, Path: path, Range: read.Range{Length: math.MaxUint64}})
 	must(r.t, err)
 	var got bytes.Buffer
 	err = d.Send(r.t.Context(), &got)

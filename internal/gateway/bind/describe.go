@@ -1,0 +1,51 @@
+package bind
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// GetNamespace describes a namespace, freshly.
+func (n *Namespaces) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceRequest) (*varvepb.Namespace, error) {
+	ns, err := n.Lookup(ctx, r.Name)
+	if err != nil {
+		return nil, err
+	}
+	answer, leader, err := n.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
+	if err != nil {
+		return nil, n.CheckSuccessor(ctx, ns, err)
+	}
+	description := answer.Description
+	description.Notes = namespace.Notes(description.Settings)
+	if len(ns.Replicas) < 3 {
+		description.Notes = append(description.Notes, "the cluster was too small for 3 replicas of the namespace's metadata")
+	}
+	if ns.RestsUntil > n.maps.Map().RestClock().GetNow() {
+		description.Notes = append(description.Notes, "its name still rests after a deletion, so S3 cannot write here yet")
+	}
+	description.Public = n.maps.Map().Public(ns.Name)
+	description.Name, description.Id, description.Replicas, description.Leader = ns.Name, ns.Id, n.ReplicaNames(answer.Voters), n.NodeName(leader)
+	return description, nil
+}
+
+// NodeName is what a client is told for a node's ID.
+func (n *Namespaces) NodeName(id uint32) string {
+	if node := n.maps.Map().Node(id); node != nil {
+		return node.Name
+	}
+	return fmt.Sprintf("node %d", id)
+}
+
+// ReplicaNames returns those of the replicas' nodes.
+func (n *Namespaces) ReplicaNames(replicas []uint64) []string {
+	list := make([]string, len(replicas))
+	for i, id := range replicas {
+		list[i] = n.NodeName(consensus.ReplicaID(id).Peer().Node)
+	}
+	return list
+}

@@ -1,0 +1,190 @@
+package commit
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A receipt or a row says only that a shard was once there, and the log hears of a loss late, or never. So a commit is
+// proposed only on what the stores have said since it was asked for (rule 3). A pack that is to enter needs the word of all
+// its stores, and is else written again. One that has a row, and so is in repair's care, needs enough of them to be read.
+//
+// Where that fails the gateway still proposes the commit, marked as unconfirmed, since only the log knows whether the request
+// or its key has an answer already.
+//
+// The stores read every byte for this. A commit that names more than they can read while its client waits goes to the log as
+// a transaction's, marked as unread, and the namespace's leader has them read.
+
+// An upload of more than readBackUploadBytes is spilled, since its client may not wait for the stores to read it back. They have just
+// written it, so it may be larger than what a copy has them read.
+const readBackUploadBytes = 1 << 30
+
+// confirmUploads returns a refusal like the gate's of the packs whose receipts no longer hold, or nil.
+func (p *Publish) confirmUploads(uploaded []*blockpb.Pack) (refused *pb.Result) {
+	if p.fresh || len(uploaded) == 0 {
+		p.fresh = false
+		return nil
+	}
+	rotten := p.readBack(uploaded)
+	for i, standing := range p.pl.packs.ConfirmReceipts(p.ctx, p.ns.Id, uploaded) {
+		if standing.Whole() && !rotten[i] {
+			continue
+		}
+		if refused == nil {
+			refused = &pb.Result{Error: errs.New(errs.Unavailable, "the bytes were not safely stored: their stores do not confirm them; nothing was applied")}
+		}
+		refused.Refusals = append(refused.Refusals, &pb.Refusal{Pack: uint32(i), Scheme: uploaded[i].Scheme})
+	}
+	return refused
+}
+
+// readBack has the stores read the packs that they had before the last byte came. The later ones they have only just checked.
+func (p *Publish) readBack(uploaded []*blockpb.Pack) (rotten []bool) {
+	rotten = make([]bool, len(uploaded))
+	if p.spill != nil || p.staging() {
+		return rotten
+	}
+	early := uploaded[:min(p.upload.EarlyPacks(), len(uploaded))]
+	for i, standing := range p.pl.packs.ConfirmReadable(p.ctx, p.ns.Id, early, math.MaxInt) {
+		rotten[i] = !standing.Readable() || len(standing.Lacking(p.ns.Id)) > 0
+	}
+	return rotten
+}
+
+// staging reports whether the publish is a write that promises nothing until a commit, which asks for itself.
+func (p *Publish) staging() bool {
+	return p.to.Hold || p.to.Transaction != "" && !names.IsName(p.to.Transaction)
+}
+
+// confirmPiece asks about the blocks that the piece reuses. What a spill copies can wait for its commit, but a skipped
+// block cannot, since its sender can still send it. It reports whether they were too many for the stores to read.
+func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error) {
+	if p.to.Hold {
+		return false, nil
+	}
+	if p.upload != nil && len(p.upload.Skipped()) > 0 {
+		asked := &pb.ListReferences{Changes: []*pb.Change{{Blocks: p.upload.Skipped()}}}
+		if unread, err = p.confirm(r, asked, names.IsName(p.to.Transaction)); err != nil {
+			return false, err
+		}
+		if unread {
+			if p.unconfirmed, err = p.pl.asker.Present(p.ctx, p.ns, asked); err != nil {
+				return false, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
+			}
+		}
+		if p.unconfirmed != nil {
+			p.unconfirmed = errs.New(errs.Unavailable, "a block was not uploaded, and its stores do not confirm it; nothing was applied")
+			p.unconfirmed.SendBytes = true
+			return false, nil
+		}
+	}
+	var reusing []*pb.Change
+	for _, c := range p.changes {
+		if c.Reuse != pb.Reuse_REUSE_HINT {
+			reusing = append(reusing, &pb.Change{Change: &varvepb.Change{Path: c.Change.Path}, Blocks: c.Blocks})
+		} else if c.Change.GetCopy() != nil || c.Change.GetRestore() != nil {
+			reusing = append(reusing, c)
+		}
+	}
+	if len(reusing) == 0 || spills {
+		return unread, nil
+	}
+	if err := p.noteMoment(reusing); err != nil {
+		return false, err
+	}
+	many, err := p.confirm(r, &pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing}, p.to.Transaction != "")
+	return unread || many, err
+}
+
+// confirm has the stores read some references. If they are many it waits for that only with `now`, and else leaves them to a commit's wait in the log.
+func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unread bool, err error) {
+	return p.confirmAs(r, asked, asked, now)
+}
+
+// confirmAs lets any reading that was begun under the same name serve.
+func (p *Publish) confirmAs(r *request, name, asked *pb.ListReferences, now bool) (unread bool, err error) {
+	switch p.unconfirmed, unread, err = p.pl.asker.Few(p.ctx, p.ns, asked); {
+	case err != nil:
+	case unread && now:
+		unread, err = false, p.awaitReading(r, name, asked)
+	case !unread:
+		p.grounds.add(asked)
+	}
+	return unread, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
+}
+
+// confirmTransaction asks about all that a transaction's commit would publish, however long ago it was staged, or leaves that to the log.
+func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTransaction) (err error) {
+	if names.IsTransaction(commit.Transaction) {
+		defer r.pl.namespaces.KeepAlive(ctx, r.ns, commit.Transaction, func(error) {})()
+	}
+	commit.AskAgain, r.evidence = true, nil
+	parts := []pb.ListReferences_Of{pb.ListReferences_OF_TRANSACTION}
+	if commit.OnConflict == "ours" {
+		parts = append(parts, pb.ListReferences_OF_OVERRIDDEN)
+	}
+	var on grounds
+	for _, of := range parts {
+		asked := &pb.ListReferences{Of: of, Transaction: commit.Transaction, Request: r.id}
+		var written uint64
+		if written, commit.Unconfirmed, commit.Unread, err = r.pl.asker.FewAsOf(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
+			return r.pl.namespaces.CheckSuccessor(ctx, r.ns, err)
+		}
+		if of == pb.ListReferences_OF_TRANSACTION {
+			commit.AskedWritten = &written
+		}
+		on.add(asked)
+	}
+	r.evidence = r.pl.evidence(r.ns, nil, on)
+	return nil
+}
+
+// grounds are the references that the stores have confirmed for a commit, and when they had for the first.
+type grounds struct {
+	references []*pb.ListReferences
+	heard      time.Time
+}
+
+func (on *grounds) add(asked *pb.ListReferences) {
+	on.join(grounds{[]*pb.ListReferences{asked}, time.Now()})
+}
+
+func (on *grounds) join(other grounds) {
+	if len(other.references) > 0 && (len(on.references) == 0 || other.heard.Before(on.heard)) {
+		on.heard = other.heard
+	}
+	on.references = append(on.references, other.references...)
+}
+
+// evidence lets a commit that has to wait ask again, also about new packs whose stores have just answered. Those need then only be
+// readable, as they would have to be a moment after the commit: the leader that it waits for has often died with one of their shards.
+func (pl *Pipeline) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds) *route.Evidence {
+	if len(on.references) == 0 {
+		if len(written) == 0 {
+			return nil
+		}
+		on.heard = time.Now()
+	}
+	return &route.Evidence{Heard: on.heard, Holds: func(ctx context.Context) bool {
+		for _, asked := range on.references {
+			// If they have become many, other commits have just had the stores read the rest.
+			unconfirmed, many, err := pl.asker.Few(ctx, ns, asked)
+			if many && err == nil {
+				unconfirmed, err = pl.asker.Awaiting().Present(ctx, ns, asked)
+			}
+			if unconfirmed != nil || err != nil {
+				return false
+			}
+		}
+		return pl.asker.Readable(ctx, ns, written)
+	}}
+}

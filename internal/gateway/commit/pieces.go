@@ -1,0 +1,107 @@
+package commit
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// A commit that outgrows one log entry is staged, piece by piece, in an implicit transaction: one of the gateway's own, called its spill.
+
+const (
+	// One entry carries about this much. Its changes are bounded by namespace.MaxPieceChanges.
+	pieceBlocks      = 2000
+	pieceChangeBytes = 2 << 20
+	// A write to a client's transaction cannot be cut into pieces, and may be this large.
+	maxChangeBytes = 6 << 20
+)
+
+// makeRoom admits one more change, after spilling the piece if that is full.
+func (p *Publish) makeRoom(bytes int64) error {
+	full := len(p.changes) == namespace.MaxPieceChanges
+	if p.to.Transaction != "" {
+		if full || p.changeBytes > maxChangeBytes || p.blocks > namespace.MaxFileBlocks {
+			return errs.New(errs.Invalid, "one write to a transaction holds at most %d changes, about %d blocks, and %d MiB of names and metadata; split it",
+				namespace.MaxPieceChanges, namespace.MaxFileBlocks, maxChangeBytes>>20)
+		}
+	} else if full || p.changeBytes > pieceChangeBytes || p.blocks > pieceBlocks {
+		if err := p.spillPiece(); err != nil {
+			return err
+		}
+	}
+	if err := p.pl.limits.Changes.Take(p.ctx, p.flow, bytes, 0); err != nil {
+		return err
+	}
+	p.changeBytes += bytes
+	return nil
+}
+
+func (p *Publish) spillPiece() error {
+	if _, err := p.confirmPiece(nil, true); err != nil {
+		return err
+	}
+	piece, err := p.takePiece()
+	if err != nil {
+		return err
+	}
+	return p.stage(piece)
+}
+
+func (p *Publish) stage(piece *pb.Commit) (err error) {
+	if p.spill == nil {
+		if p.spill, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_SPILL, ""); err != nil {
+			return err
+		}
+	}
+	if piece.Transaction, piece.CopiesHead = p.spill.Ref, nil; slices.ContainsFunc(piece.Changes, namespace.CopiesInPlace) {
+		piece.CopiesHead = new(uint64) // A spill knows when the stores were asked.
+	}
+	if err = p.sendOwn(piece); errs.Is(err, errs.NotFound) && !errs.From(err, "").StaleRequest {
+		return errs.New(errs.Unavailable, "the commit's pieces were let go before it was complete; nothing was applied")
+	}
+	return err
+}
+
+// sendPacksAhead has the transaction hold the blocks of a very large file's packs, a piece at a time.
+func (p *Publish) sendPacksAhead(piece *pb.Commit) error {
+	const packsPerPiece = pieceBlocks / 2
+	for len(piece.Changes) > 0 && len(piece.Packs) > packsPerPiece {
+		ahead := &pb.Commit{Packs: piece.Packs[:packsPerPiece], Protection: piece.Protection, Transaction: piece.Transaction}
+		if err := p.sendOwn(ahead); err != nil {
+			return err
+		}
+		piece.Packs = piece.Packs[packsPerPiece:]
+	}
+	return nil
+}
+
+// sendOwn sends a piece under a request of the gateway's own, whose fate is nothing that the client can see.
+func (p *Publish) sendOwn(piece *pb.Commit) (err error) {
+	if p.clock == nil {
+		if p.clock, err = p.pl.readClock(p.ctx, p.ns); err != nil {
+			return err
+		}
+	}
+	result, err := p.send(piece, &request{pl: p.pl, ns: p.ns, id: p.clock.mint()})
+	if err == nil && result.Error != nil {
+		err = result.Error
+	}
+	return OwnFailure(err)
+}
+
+// OwnFailure turns the failure of a gateway's own request into one of the client's attempt, which it
+// neither settles nor leaves in doubt.
+func OwnFailure(err error) error {
+	e, ok := errors.AsType[*errs.Error](err)
+	switch {
+	case !ok:
+		return err
+	case e.Code == errs.Unknown:
+		return errs.New(errs.Unavailable, "a piece of the commit got no answer; nothing was applied")
+	}
+	e.Settled = false
+	return e
+}

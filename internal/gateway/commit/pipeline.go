@@ -1,0 +1,401 @@
+// Package commit takes every write of a gateway to its namespace's log. This file follows a publish, which is
+// a door's calls of Begin, Add for each change, Commit and Close.
+//
+// # Stages
+//
+//  1. Bind. Begin finds the namespace that the name means, and refuses the publish if that has too long a queue. Add
+//     resolves the refs that a change reads from (package bind).
+//  2. Store or verify. Add cuts a put's bytes into blocks, which go to the stores in packs while more are being read
+//     (package upload). Bytes that a change only names, as a copy does, are stored already: Commit has the
+//     stores verify them (confirm.go).
+//  3. Batch. A small publish has stored nothing yet. On a busy gateway it waits a few milliseconds, and shares a pack and
+//     a log entry with others of its namespace (batch.go). If that entry does not decide it, it goes on by itself.
+//  4. Propose. The changes, the new packs and the request's ID go to the leader as one command (metadata/route). The leader
+//     admits and stamps it (metadata/host), and each replica applies it (metadata/namespace): first the ID's earlier
+//     outcome, then the idempotency key, the conditions and the gate. A pack that the gate turns away is written again,
+//     and the command is proposed again.
+//  5. Reply. The client gets the log's outcome, or an error that says truly whether anything may have been applied.
+//
+// A lease is a namespace's leave to write so many bytes of packs. The gate is the log's check of a new pack: its lease must
+// be open, and its shards must lie on nodes that still count. A piece is as much of a publish as one entry carries, and is
+// usually all of it.
+//
+// Some publishes take a longer way. One that has several pieces, or more bytes than the stores can verify while its client
+// waits, is staged in an implicit transaction and committed as that (pieces.go). One whose source changes between stages
+// 2 and 4 is verified again (overtaken.go). A write without bytes, such as a snapshot, enters at decide (request.go).
+//
+// # Invariants
+//
+// The rules are those of docs/architecture.md.
+//
+//   - Only the log decides. Nothing of a publish is visible until the log has committed it, and then all of it is.
+//   - No command names a new pack before every shard of that pack has its receipt (rule 2).
+//   - A commit rests on what the stores have said since it was asked for. If it must wait for a leader, they are asked
+//     again (rule 3). If they do not confirm the bytes that it reuses, it is still proposed, marked as unconfirmed, so that
+//     the log can give a repeated request its first answer.
+//   - Every attempt has the request's ID, so the log applies it at most once. After an attempt that may have reached the
+//     log, only an error that the log has recorded may say that nothing was applied (rule 9).
+//   - A publish has memory before it takes a byte, and its lease's budget before it writes one. It takes memory in the
+//     order of admit.Limits, so publishes cannot deadlock.
+//   - The gateway erases nothing, and keeps nothing that must last. What a failed publish has stored is garbage once its
+//     lease ends.
+package commit
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/gateway/admit"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// changeOverheadBytes is about what a change costs in memory beyond its encoding.
+	changeOverheadBytes = 256
+	// A refusal by the gate usually means that the gateway's map or the leader's is a moment behind.
+	maxGateRounds = 5
+	gatePause     = 50 * time.Millisecond
+)
+
+// Destination says where a publish goes.
+type Destination struct {
+	Namespace string
+	// Transaction, if set, takes the changes in place of a commit.
+	Transaction string
+	// Protection is empty for the namespace's own.
+	Protection string
+	// Hold drops the changes, and has the transaction keep their blocks for a later publish to name.
+	Hold bool
+	// Call, if set, is the same in every attempt at one write, which is then applied once.
+	Call []byte
+	// Attempt says more of this one. It may be filled in until the commit.
+	Attempt *pb.Attempt
+}
+
+// Publish is one commit in the making: its changes are added, its bytes go to the stores as they
+// come, and Commit makes them visible at once. It is for one goroutine, and must be closed.
+//
+// A commit that outgrows one log entry is spilled, piece by piece, into a transaction of the gateway's own.
+type Publish struct {
+	pl        *Pipeline
+	ctx       context.Context
+	uploading context.Context
+	ns        *clusterpb.Namespace
+	flow      admission.Flow
+	to        Destination
+	mostBytes int64
+
+	// The piece that has not yet gone to the log.
+	changes     []*pb.Change
+	blocks      int
+	changeBytes int64
+	// unconfirmed says why the stores do not vouch for what it reuses.
+	unconfirmed *errs.Error
+	grounds     grounds
+	readings    []*reading
+	asked       moment
+	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
+	fresh bool
+
+	// lastSource is the ref that a source last gave, and what the log is given for it.
+	lastSource struct{ given, logged string }
+
+	upload *upload.Upload // nil until the first put
+	spill  *bind.Held     // nil until it is needed
+	clock  *clock         // likewise
+	// leave stops renewing the client's transaction, and the upload that it completes.
+	leave func()
+}
+
+// Stage 1: bind.
+
+// Begin starts a publish whose files hold at most mostBytes in all.
+func (pl *Pipeline) Begin(ctx context.Context, to Destination, mostBytes int64) (*Publish, error) {
+	if to.Protection != "" {
+		if err := block.CheckProtection(to.Protection); err != nil {
+			return nil, err
+		}
+	}
+	if to.Transaction != "" && !names.MayTakeWrites(to.Transaction) {
+		return nil, errs.New(errs.Invalid, "%.80q cannot be written to: only the newest version, a branch and an open transaction can", to.Transaction)
+	}
+	ns, err := pl.namespaces.Lookup(ctx, to.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	flow := admit.FlowOf(ctx, ns)
+	if err := pl.limits.Commits.Check(flow); err != nil {
+		return nil, err
+	}
+	p := &Publish{pl: pl, ctx: ctx, uploading: ctx, ns: ns, flow: flow, to: to, mostBytes: mostBytes, leave: func() {}}
+	if to.Transaction != "" {
+		// No more bytes are taken for a transaction that has ended.
+		uploading, refuse := context.WithCancelCause(ctx)
+		stop := pl.namespaces.KeepAlive(ctx, ns, to.Transaction, refuse)
+		p.uploading, p.leave = uploading, func() { stop(); refuse(nil) }
+	}
+	return p, nil
+}
+
+// Add adds a change. For a put it reads the content to its end; for any other change content is nil.
+func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
+	added := &pb.Change{Change: change, IfEtag: change.GetIfEtag()}
+	if added.IfEtag != "" || change.GetIfSeen() != nil {
+		ofOneFile := change.GetPut() != nil || change.GetDelete() != nil && !change.GetDelete().MissingOk && !change.Recursive
+		if !ofOneFile || p.to.Transaction == "" {
+			return errs.New(errs.Invalid, "if_etag and if_seen are for a put or delete of one file in a transaction or a branch; give %q an if_version", change.Path)
+		}
+		change.IfEtag = "" // The log has its own field.
+	}
+	if put := change.GetPut(); len(put.GetS3Headers()) > 0 {
+		var err error
+		if added.Object, err = objectWith(change.Path, put.S3Headers); err != nil {
+			return err
+		}
+		put.S3Headers = nil
+	}
+	return p.AddLogged(added, content)
+}
+
+// Stage 2: store the bytes as they come.
+
+// AddLogged is Add for a change as the log takes it. A put that reuses blocks has no content. The change's Object
+// may be filled in until the next call, since it tells of the content.
+func (p *Publish) AddLogged(added *pb.Change, content upload.Content) (err error) {
+	if from := added.GetChange().GetCopy(); from != nil {
+		err = p.resolveSource(added, &from.FromRef)
+	} else if from := added.GetChange().GetRestore(); from != nil {
+		err = p.resolveSource(added, &from.FromRef)
+	}
+	if err != nil {
+		return err
+	}
+	if err := namespace.CheckLogged(added); err != nil {
+		return err
+	}
+	if err := p.makeRoom(int64(added.SizeVT()) + changeOverheadBytes); err != nil {
+		return err
+	}
+	p.changes = append(p.changes, added)
+	if added.Completes {
+		// The stores may take longer to read its parts back than an upload may idle.
+		stop, leave := p.pl.namespaces.KeepAlive(p.ctx, p.ns, added.Object.GetUpload(), func(error) {}), p.leave
+		p.leave = func() { stop(); leave() }
+	}
+	change := added.Change
+	if change.GetPut() == nil || added.Reuse != pb.Reuse_REUSE_HINT {
+		p.blocks += len(added.Blocks)
+		return nil
+	}
+	if p.upload == nil {
+		if p.upload, err = p.pl.uploads.Begin(p.uploading, p.ns, upload.Target{Transaction: p.to.Transaction, Protection: p.to.Protection}, p.mostBytes); err != nil {
+			return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
+		}
+	}
+	added.Blocks, err = p.upload.File(change.Path, change.GetPut().Size, content)
+	p.blocks += len(added.Blocks)
+	return err
+}
+
+// Commit has the namespace's log decide. It ends stage 2, by verifying what the publish reuses, and runs the other three.
+func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+	w := admit.Write{Began: time.Now(), Namespace: p.ns, ID: options.GetRequestId()}
+	work := p.pl.limits.Commits.Begin(p.flow)
+	outcome, err := p.commit(options, &w)
+	if work.End(admit.Served(err)); errs.Is(err, errs.Overloaded) && errs.From(err, "").InProgress {
+		p.readings = nil // They are left for the next attempt.
+	}
+	return outcome, p.pl.records.NoteWrite(p.ctx, w, outcome, err)
+}
+
+func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varvepb.Outcome, error) {
+	if err := namespace.CheckOptions(options); err != nil {
+		return nil, err
+	}
+	r, err := p.pl.newRequest(p.ctx, p.ns, options.GetRequestId())
+	if err != nil {
+		return nil, err
+	}
+	if r.writeName = options.GetWriteName(); len(r.writeName) != 0 && len(r.writeName) != namespace.NonceBytes {
+		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", namespace.NonceBytes)
+	}
+	w.ID, options = r.id, logged(p.ctx, options)
+	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
+	unread, err := p.confirmPiece(r, spills)
+	if err != nil {
+		return nil, err
+	}
+	spills = spills || unread && p.to.Transaction == ""
+	if !spills && p.small() && p.unconfirmed == nil {
+		if result, err := p.commitInBatch(r, options); result != nil || err != nil {
+			return r.conclude(p.ctx, result, err)
+		}
+	}
+	return p.commitConfirmed(r, options, spills)
+}
+
+// Stage 3: batch.
+
+// small reports whether the publish may join a batch: it is a commit of a few files, none of whose bytes has left yet.
+func (p *Publish) small() bool {
+	return p.to.Transaction == "" && p.spill == nil && p.asked.head == nil && len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
+		!slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.Recursive }) &&
+		(p.upload == nil || !p.upload.Began() && p.upload.GatheredBytes() <= maxMemberBytes)
+}
+
+// commitInBatch makes a small publish's first attempt. It returns nothing if the publish is to go on by itself, which
+// is how all that is rare is dealt with: a refusal by the gate, a block that must be sent, a wait for a large commit.
+func (p *Publish) commitInBatch(r *request, options *varvepb.CommitOptions) (*pb.Result, error) {
+	commit := &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Options: options, Call: p.to.Call, Attempt: p.to.Attempt, CopiesHead: p.asked.copiesHead}
+	m := &member{ns: p.ns, grounds: p.grounds, command: &pb.Command{Request: r.id, Op: &pb.Command_Commit{Commit: commit}}}
+	if p.upload != nil && p.upload.GatheredBytes() > 0 {
+		m.upload = p.upload
+	}
+	p.pl.batches.commit(m)
+	r.doubt = m.doubt || route.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
+	// A leader that is short of room refuses a whole batch for one commit that adds a file, and would take a deletion by itself.
+	if errs.Is(m.err, errs.Full) && !slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.GetDelete() == nil }) {
+		return nil, nil
+	}
+	if m.err != nil || m.result.GetError() == nil || m.result.Error.Settled || m.result.Error.StaleRequest {
+		return m.result, m.err
+	}
+	return nil, nil
+}
+
+// Stage 4: propose, for a publish that no batch has decided.
+
+// commitConfirmed follows the stores' answer about what the last piece reuses.
+func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, spills bool) (*varvepb.Outcome, error) {
+	piece, err := p.takePiece()
+	if err != nil {
+		return nil, r.doubt.Explain(err)
+	}
+	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
+	if p.upload != nil {
+		p.upload.DropIntake()
+	}
+	if !spills {
+		piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
+		result, err := p.send(piece, r)
+		if result.GetOvertaken() && (p.to.Transaction != "" || !maySpill(piece.Changes)) {
+			result, err = p.sendOvertaken(piece, r)
+		}
+		if err != nil || !result.TooLarge && (!result.Overtaken || p.to.Transaction != "") {
+			return r.conclude(p.ctx, result, err)
+		}
+		piece.Options = nil
+	}
+	if err := p.stage(piece); err != nil {
+		return nil, r.doubt.Explain(err)
+	}
+	commit := &pb.CommitTransaction{Transaction: p.spill.Ref, Options: options}
+	if err := r.confirmTransaction(p.ctx, commit); err != nil {
+		return nil, r.doubt.Explain(err)
+	}
+	// From here on the log sees the spill through, or ends it. If the log never hears of the commit, it expires.
+	p.spill.Leave()
+	return r.decide(p.ctx, &pb.Command{Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
+}
+
+// takePiece waits for every shard's receipt, and returns the piece as a command's.
+func (p *Publish) takePiece() (piece *pb.Commit, err error) {
+	piece = &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Transaction: p.to.Transaction, Unconfirmed: p.unconfirmed}
+	piece.AskedHead, piece.AskedStamp = p.asked.head, p.asked.stamp
+	if p.upload != nil {
+		p.fresh = !p.upload.Began()
+		piece.Packs, err = p.upload.Flush()
+	}
+	p.pl.limits.Changes.Give(p.flow, p.changeBytes)
+	p.changes, p.blocks, p.changeBytes, p.unconfirmed = nil, 0, 0, nil
+	return piece, err
+}
+
+// send proposes a piece until its packs have passed the gate, or cannot.
+func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
+	if piece.Transaction != "" {
+		if err := p.sendPacksAhead(piece); err != nil {
+			return nil, err
+		}
+	}
+	if p.to.Hold {
+		piece.Changes = nil
+	}
+	for round := 1; ; round++ {
+		result, err := p.confirmUploads(piece.Packs), error(nil)
+		if result == nil {
+			if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
+				r.evidence = p.pl.evidence(p.ns, piece.Packs, p.grounds)
+			}
+			result, err = r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
+		}
+		if err != nil || len(result.Refusals) == 0 || round == maxGateRounds {
+			return result, err
+		}
+		time.Sleep(time.Duration(round-1) * gatePause)
+		if err := p.upload.Rewrite(piece.Packs, result.Refusals); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// propose sends a command, and again for as long as the namespace says that it is at work.
+func (r *request) propose(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	command.Request = r.id
+	for poll := bind.NewPoll(r.askable); ; {
+		result, err := r.pl.leases.ProposeOn(ctx, r.ns, command, r.evidence, &r.doubt)
+		if err != nil || !result.Error.GetInProgress() {
+			return result, err
+		}
+		if commit := command.GetCommit(); commit != nil && result.SeekFrom > commit.SeekFrom {
+			commit.SeekFrom, commit.SeekVersion = result.SeekFrom, cmp.Or(commit.SeekVersion, &result.SeekVersion)
+			continue
+		}
+		if result.Error.Code == errs.Unknown {
+			r.doubt, r.evidence = true, nil // The log has the commit, and asks the stores itself.
+		}
+		if !poll.Again(ctx) {
+			return result, nil
+		}
+	}
+}
+
+// Stage 5: reply.
+
+// conclude turns the last attempt into the request's true answer.
+func (r *request) conclude(ctx context.Context, result *pb.Result, err error) (*varvepb.Outcome, error) {
+	if err == nil && result.Error == nil {
+		return result.Outcome, nil
+	}
+	if err == nil {
+		err = r.pl.namespaces.CheckSuccessor(ctx, r.ns, result.Error)
+	}
+	return nil, r.doubt.Explain(err)
+}
+
+// Close gives back what the publish holds. Unless it was committed, nothing of it is ever visible.
+func (p *Publish) Close() {
+	if p.upload != nil {
+		p.upload.Close()
+	}
+	if p.spill != nil {
+		p.spill.Release()
+	}
+	for _, r := range p.readings {
+		p.pl.readings.end(r)
+	}
+	p.leave()
+	p.pl.limits.Changes.Give(p.flow, p.changeBytes)
+}

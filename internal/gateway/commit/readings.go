@@ -1,0 +1,133 @@
+package commit
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	maxReadings = 256
+	// A reading ends when nobody has asked for it in this long, which is many times a client's longest pause.
+	readingLife = 15 * time.Second
+	// An ID that has waited for this long is given up, well before the log would refuse it.
+	oldRequestMs = 60_000
+	// A write without a name has only its ID to be known by, and so its reading must end while the log would still take that.
+	namelessReadingLimit = 2 * time.Minute
+)
+
+// readings are the stores' read-backs for large writes to branches and transactions, which cannot wait in the log as commits do. Their clients
+// are told to ask again, and a reading goes on meanwhile. It serves that write alone, since it is older than any later one.
+type readings struct {
+	mu   sync.Mutex
+	open map[readingKey]*reading
+}
+
+type readingKey struct {
+	namespace  uint64
+	references [sha256.Size]byte
+	// write is the write's name, or else its ID's nonce.
+	write string
+}
+
+type reading struct {
+	key    readingKey
+	began  time.Time
+	cancel context.CancelFunc
+	expiry *time.Timer
+	// asked is the first attempt's. A later one's own would say that nothing had overtaken it.
+	asked moment
+	// done is closed once these are set.
+	done        chan struct{}
+	unconfirmed *errs.Error
+	err         error
+}
+
+// joinReading begins one if there is none.
+func (pl *Pipeline) joinReading(request *request, name, asked *pb.ListReferences, at moment) (*reading, error) {
+	encoded, err := name.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	all, key := &pl.readings, readingKey{request.ns.Id, sha256.Sum256(encoded), cmp.Or(string(request.writeName), string(request.id.Nonce))}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r := all.open[key]; r != nil {
+		return r, nil
+	}
+	if len(all.open) == maxReadings {
+		return nil, errs.New(errs.Overloaded, "too many large writes are being checked; nothing was applied")
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &reading{key: key, began: time.Now(), cancel: cancel, asked: at, done: make(chan struct{})}
+	r.expiry, all.open[key] = time.AfterFunc(readingLife, func() { all.end(r) }), r
+	go func() {
+		defer close(r.done)
+		if r.unconfirmed, r.err = pl.asker.Sound(ctx, request.ns, asked); ctx.Err() != nil {
+			r.err = errGivenUp()
+		}
+	}()
+	return r, nil
+}
+
+func errGivenUp() error {
+	return errs.New(errs.Unavailable, "the stores' check of its bytes was given up; nothing was applied")
+}
+
+func (all *readings) end(r *reading) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r.cancel(); all.open[r.key] == r {
+		delete(all.open, r.key)
+	}
+}
+
+// awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
+func (p *Publish) awaitReading(r *request, name, asked *pb.ListReferences) error {
+	reading, err := p.pl.joinReading(r, name, asked, p.asked)
+	if err != nil {
+		return err
+	}
+	p.readings = append(p.readings, reading)
+	for {
+		for _, each := range p.readings {
+			each.expiry.Reset(readingLife)
+		}
+		select {
+		case <-reading.done:
+			p.unconfirmed, p.asked = reading.unconfirmed.CloneVT(), reading.asked
+			p.grounds.join(grounds{[]*pb.ListReferences{asked}, reading.began})
+			return errs.Copy(reading.err)
+		case <-p.ctx.Done():
+			if !r.askable && len(r.writeName) == 0 {
+				return errGivenUp()
+			}
+			p.readings = nil // Its client may only have lost patience.
+		case <-time.After(p.pl.readingPatience):
+			if !r.askable || p.upload != nil && p.upload.Began() {
+				continue
+			}
+		}
+		return p.errStillReading(r, reading)
+	}
+}
+
+func (p *Publish) errStillReading(r *request, reading *reading) error {
+	named := len(r.writeName) > 0
+	if !named && time.Since(reading.began) > namelessReadingLimit {
+		return errs.New(errs.Invalid, "the stores need longer to check the bytes that it names than a request ID lasts; "+
+			"give the write a write_name, or send it in parts; nothing was applied")
+	}
+	clock, err := p.pl.readClock(p.ctx, p.ns)
+	if err != nil {
+		return err
+	}
+	again := errs.New(errs.Overloaded, "the stores are still checking the bytes that it names, so this request did nothing; ask again")
+	again.InProgress, again.StaleRequest = true, named && r.id.BirthMs+oldRequestMs < clock.mint().BirthMs
+	return again
+}

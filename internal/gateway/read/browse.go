@@ -1,0 +1,148 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"math"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/gateway/admit"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// Stat describes a file, and where each of its blocks lies.
+func (rd *Reader) Stat(ctx context.Context, r *varvepb.StatRequest) (*varvepb.StatResponse, error) {
+	d, err := rd.Peek(ctx, Address{Namespace: r.Namespace, Ref: r.Ref, Path: r.Path, Range: Range{Length: math.MaxUint64}})
+	if err != nil {
+		return nil, err
+	}
+	stat := &varvepb.StatResponse{File: d.File, At: d.At}
+	return stat, d.eachPiece(ctx, func(p piece) error {
+		b := &varvepb.Block{
+			Sha256:     hex.EncodeToString(p.place.Block.Sha256),
+			Size:       uint64(p.place.Block.Size),
+			Protection: block.FormatScheme(p.place.Pack.Scheme),
+		}
+		for _, shard := range p.place.Pack.Shards {
+			b.Nodes = append(b.Nodes, rd.namespaces.NodeName(shard.Node))
+		}
+		stat.Blocks = append(stat.Blocks, b)
+		return nil
+	})
+}
+
+// List returns one page of a listing.
+func (rd *Reader) List(ctx context.Context, r *varvepb.ListRequest) (*varvepb.ListResponse, error) {
+	list := &pb.List{Prefix: r.Prefix, Recursive: r.Recursive, From: r.From, Limit: r.Limit, Blocks: r.Blocks, Metadata: r.Metadata, Paths: r.Paths}
+	if len(r.Paths) > 0 && (r.Prefix != "" || r.Blocks || r.Metadata) {
+		return nil, errs.New(errs.Invalid, "a listing of paths takes no prefix, and gives neither blocks nor metadata")
+	}
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Ref: r.Ref, Op: &pb.Query_List{List: list}})
+	if err == nil && len(r.Paths) > 0 && len(answer.GetListing().GetState()) == 0 {
+		return nil, errs.New(errs.Unavailable, "a replica of %s is too old to look up a list of paths", r.Namespace)
+	}
+	return answer.GetListing(), err
+}
+
+// Log returns one page of commits.
+func (rd *Reader) Log(ctx context.Context, r *varvepb.LogRequest) (*varvepb.LogResponse, error) {
+	if names.IsTransaction(r.Ref) {
+		return nil, errs.New(errs.Invalid, "a transaction has no log until it commits")
+	}
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Ref: r.Ref, Op: &pb.Query_Log{Log: &pb.Log{Path: r.Path, From: r.From, Limit: r.Limit}}})
+	if answer.GetBranch() {
+		return nil, errs.New(errs.Invalid, "a branch has no history of its own: a diff shows what it has changed, and its merge is one commit")
+	}
+	return answer.GetLog(), err
+}
+
+// Diff returns one page of the differences between two versions.
+func (rd *Reader) Diff(ctx context.Context, r *varvepb.DiffRequest) (*varvepb.DiffResponse, error) {
+	diff := &pb.Diff{FromRef: r.FromRef, Prefix: r.Prefix, From: r.From, Limit: r.Limit}
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Ref: r.ToRef, Op: &pb.Query_Diff{Diff: diff}})
+	return answer.GetDiff(), err
+}
+
+// ListLost returns one page of the files that have lost more than their protection covers. It takes the unmarked nodes as down.
+func (rd *Reader) ListLost(ctx context.Context, r *varvepb.ListLostRequest, unmarked []uint32) (*varvepb.ListLostResponse, error) {
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListLost{ListLost: r}, Unmarked: unmarked})
+	return answer.GetLost(), err
+}
+
+// FindBlocks says which blocks a publish could leave out just now. The stores read them first, so that to upload a file
+// again heals it, even of damage that nobody has met yet.
+func (rd *Reader) FindBlocks(ctx context.Context, r *varvepb.FindBlocksRequest) (*varvepb.FindBlocksResponse, error) {
+	find := &pb.Find{Protection: r.Protection}
+	for _, public := range r.Blocks {
+		b, err := upload.ParseBlock(public)
+		if err != nil {
+			return nil, err
+		}
+		find.Blocks = append(find.Blocks, b)
+	}
+	ns, err := rd.namespaces.Lookup(ctx, r.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := rd.askAdmitted(ctx, ns, &pb.Query{Op: &pb.Query_Find{Find: find}})
+	if err != nil {
+		return nil, err
+	}
+	sound := rd.packs.Verify(ctx, ns.Id, answer.Places)
+	for i, found := range answer.Found {
+		if found {
+			answer.Found[i], sound = sound[0], sound[1:]
+		}
+	}
+	return &varvepb.FindBlocksResponse{Found: answer.Found}, nil
+}
+
+func (rd *Reader) askByName(ctx context.Context, name string, query *pb.Query) (*pb.Answer, error) {
+	ns, err := rd.namespaces.Lookup(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return rd.askAdmitted(ctx, ns, query)
+}
+
+// ListSnapshots returns one page of a namespace's snapshots, by name.
+func (rd *Reader) ListSnapshots(ctx context.Context, r *varvepb.ListSnapshotsRequest) (*varvepb.ListSnapshotsResponse, error) {
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListSnapshots{ListSnapshots: &pb.ListSnapshots{From: r.From}}})
+	return answer.GetSnapshots(), err
+}
+
+// askAdmitted is bind's Ask for the first question of a client's read, which is the only one that may be refused.
+func (rd *Reader) askAdmitted(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
+	flow := admit.FlowOf(ctx, ns)
+	if err := rd.limits.Reads.Check(flow); err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	work := rd.limits.Reads.Begin(flow)
+	answer, err := rd.namespaces.Ask(ctx, ns, query)
+	work.End(admit.Served(err))
+	rd.records.NoteRead(began, err)
+	return answer, err
+}
+
+// ListTransactions returns those that are open.
+func (rd *Reader) ListTransactions(ctx context.Context, r *varvepb.ListTransactionsRequest) (*varvepb.ListTransactionsResponse, error) {
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: &pb.ListTransactions{Branches: r.Branches}}})
+	return cmp.Or(answer.GetTransactions(), &varvepb.ListTransactionsResponse{}), err
+}
+
+// IsBranch tells a branch's name from any other ref. One that names nothing is not found.
+func (rd *Reader) IsBranch(ctx context.Context, name, ref string) (bool, error) {
+	if !names.IsName(ref) {
+		return false, nil
+	}
+	page, err := rd.List(ctx, &varvepb.ListRequest{Namespace: name, Ref: ref, Prefix: "/"})
+	return page.GetBranch(), err
+}

@@ -1,0 +1,37 @@
+package read
+
+import (
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+// Range is a part of a file. It is clipped to the file.
+type Range struct {
+	Offset, Length uint64
+	// FromEnd makes it the file's last Length bytes.
+	FromEnd bool
+}
+
+// ParseRange reads an HTTP header: "bytes=A-B", "bytes=A-" or "bytes=-N".
+func ParseRange(header string) (Range, error) {
+	if header == "" {
+		return Range{Length: math.MaxUint64}, nil
+	}
+	spec, inBytes := strings.CutPrefix(header, "bytes=")
+	from, to, dashed := strings.Cut(spec, "-")
+	first, firstErr := strconv.ParseUint(from, 10, 63)
+	last, lastErr := strconv.ParseUint(to, 10, 63)
+	switch {
+	case !inBytes || !dashed:
+	case from == "" && lastErr == nil:
+		return Range{Length: last, FromEnd: true}, nil
+	case to == "" && firstErr == nil:
+		return Range{Offset: first, Length: math.MaxUint64}, nil
+	case firstErr == nil && lastErr == nil && first <= last:
+		return Range{Offset: first, Length: last - first + 1}, nil
+	}
+	return Range{}, errs.New(errs.Invalid, "%.80q is not one range of bytes", header)
+}

@@ -1,0 +1,252 @@
+// Package read answers what clients ask of a namespace: a file's bytes, listings, history and differences.
+//
+// A download is of one version of one file, and no byte is sent before it is verified (send.go). One that is too large to be
+// fetched at once holds its version, so that it is not collected meanwhile. Only a read's first query may be refused for a queue.
+package read
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/gateway/admit"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A download within these can be fetched at once, and so needs no hold on its version. A slow reader then keeps all of it in memory, so
+// those of over alwaysAtOnceBytes do that only while the gateway has room set aside for them.
+const (
+	atOnceBytes       = 2 * block.MaxBytes
+	alwaysAtOnceBytes = 2 * AheadBytes
+	atOnceBlocks      = 16
+)
+
+const holdPatience = 2 * time.Second
+
+// Reader answers what clients ask of namespaces.
+type Reader struct {
+	namespaces *bind.Namespaces
+	meta       *route.Client
+	packs      *packs.Packs
+	limits     *admit.Limits
+	records    *admit.Records
+}
+
+// New returns a gateway's reader.
+func New(namespaces *bind.Namespaces, meta *route.Client, stores *packs.Packs, limits *admit.Limits, records *admit.Records) *Reader {
+	return &Reader{namespaces: namespaces, meta: meta, packs: stores, limits: limits, records: records}
+}
+
+// Address is a range of a file.
+type Address struct {
+	Namespace, Ref, Path string
+	Range
+	// Etag, if set, is what the file's must be.
+	Etag string
+	// Detail is for the S3 door.
+	Detail pb.Detail
+}
+
+// Download is a range of a file at one version. It must be closed.
+type Download struct {
+	File *varvepb.File
+	// At is the version that is being read.
+	At             uint64
+	Offset, Length uint64
+
+	rd      *Reader
+	ns      *clusterpb.Namespace
+	flow    admission.Flow
+	address Address
+	first   *pb.Located
+	// branch is set if the ref names one. It has no version to hold, or to go on at.
+	branch bool
+	// atOnce is set if all of it may be fetched ahead of its reader.
+	atOnce bool
+	// unhold lets go of what keeps the file from being collected.
+	unhold func()
+	failed bool
+}
+
+// Peek finds a file, for a caller that will not read it.
+func (rd *Reader) Peek(ctx context.Context, a Address) (*Download, error) {
+	ns, err := rd.namespaces.Lookup(ctx, a.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	d := &Download{rd: rd, ns: ns, flow: admit.FlowOf(ctx, ns), address: a, unhold: func() {}}
+	return d, d.find(ctx, a.Ref)
+}
+
+func (d *Download) find(ctx context.Context, ref string) error {
+	query := locate(ref, d.address.Path, d.address.Etag, d.address.Range)
+	query.GetLocate().Detail = d.address.Detail
+	answer, err := d.rd.askAdmitted(ctx, d.ns, query)
+	if err != nil {
+		return err
+	}
+	d.first, d.branch = answer.Located, answer.Branch
+	d.File, d.At, d.Offset, d.Length = d.first.File, d.first.At, d.first.Offset, d.first.Length
+	return nil
+}
+
+// Open finds a file. No byte of it is read until Send. If it is more than can be fetched at once, its
+// version is held for as long as the reader takes (rule 6).
+func (rd *Reader) Open(ctx context.Context, a Address) (*Download, error) {
+	d, err := rd.Peek(ctx, a)
+	if err != nil {
+		return d, err
+	}
+	if d.atOnce = d.takeRoomForAll(); d.atOnce {
+		return d, nil
+	}
+	if names.IsTransaction(a.Ref) {
+		d.unhold = rd.namespaces.KeepAlive(ctx, d.ns, a.Ref, func(error) {})
+		return d, nil
+	}
+	if !d.first.Expires || d.branch {
+		return d, nil
+	}
+	holdCtx, cancel := context.WithTimeout(ctx, holdPatience)
+	defer cancel()
+	// The head is held as the log finds it, since the version that was just read may have expired already.
+	h, err := rd.namespaces.Hold(holdCtx, d.ns, pb.Transaction_KIND_READ_ONLY, a.Ref)
+	if err != nil {
+		// A group that cannot hold a version is, as a rule, one that cannot expire it either.
+		return d, nil
+	}
+	d.unhold = func() {
+		if d.failed {
+			h.Leave() // The client may resume through another gateway.
+		}
+		h.Release()
+	}
+	if h.Base != d.At {
+		if err := d.find(ctx, names.VersionRef(h.Base)); err != nil {
+			d.Close()
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+func (d *Download) takeRoomForAll() bool {
+	placed := d.first.PlacesOffset // A slow disk may have ended the page early.
+	for _, place := range d.first.Places {
+		placed += uint64(place.Block.Size)
+	}
+	switch {
+	case len(d.first.Places) > atOnceBlocks || d.Length > atOnceBytes || d.Length > 0 && placed < d.Offset+d.Length:
+		return false
+	case d.Length <= alwaysAtOnceBytes:
+		return true
+	case !d.rd.limits.Unheld.TryAcquire(int64(d.Length)):
+		return false
+	}
+	d.unhold = sync.OnceFunc(func() { d.rd.limits.Unheld.Release(int64(d.Length)) })
+	return true
+}
+
+// Close ends the download's hold, if it has one.
+func (d *Download) Close() { d.unhold() }
+
+func locate(ref, path, etag string, r Range) *pb.Query {
+	return &pb.Query{Ref: ref, Op: &pb.Query_Locate{Locate: &pb.Locate{Path: path, Etag: etag, Offset: r.Offset, Length: r.Length, FromEnd: r.FromEnd}}}
+}
+
+// again asks for more of the same file. In a transaction it may have been overwritten, which its etag shows.
+func (d *Download) again(r Range) *pb.Query {
+	ref := d.address.Ref
+	if !names.IsTransaction(ref) && !d.branch {
+		ref = names.VersionRef(d.At)
+	}
+	return locate(ref, d.File.Path, d.File.Etag, r)
+}
+
+// overtaken explains a failure to find again what was found. To a reader of the head, that is no "not found".
+func (d *Download) overtaken(err error) error {
+	if e := errs.From(err, errs.Unavailable); d.address.Ref == "" && e.Code == errs.NotFound && !e.StaleRequest {
+		return errs.New(errs.Unavailable, "%q was overwritten, and its version expired, while it was being read; read it again", d.File.Path)
+	}
+	return err
+}
+
+// piece is the part of one block that a download covers.
+type piece struct {
+	place         *blockpb.Place
+	fileOffset    uint64
+	offset, bytes int
+}
+
+// eachPiece visits the download's blocks in order, asking for more places as it goes.
+func (d *Download) eachPiece(ctx context.Context, visit func(piece) error) error {
+	next, end := d.Offset, d.Offset+d.Length
+	for found := d.first; ; {
+		start := found.PlacesOffset
+		for _, place := range found.Places {
+			blockEnd := start + uint64(place.Block.Size)
+			if err := visit(piece{place, next, int(next - start), int(min(blockEnd, end) - next)}); err != nil {
+				return err
+			}
+			start, next = blockEnd, blockEnd
+		}
+		if next >= end {
+			return nil
+		}
+		answer, err := d.rd.namespaces.Ask(ctx, d.ns, d.again(Range{Offset: next, Length: end - next}))
+		if err != nil {
+			return d.overtaken(err)
+		}
+		found = answer.Located
+	}
+}
+
+// read fills data with a piece. The place may be out of date, so before it calls a block damaged it looks
+// it up again, freshly (rule 6). If the block still lies there, a pack that it lay in before may have it too.
+func (d *Download) read(ctx context.Context, p piece, data []byte) error {
+	err := d.rd.packs.Read(ctx, d.ns.Id, p.place, p.offset, data)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	query := d.again(Range{Offset: p.fileOffset, Length: 1})
+	query.GetLocate().Fallbacks = true
+	answer, _, lookupErr := d.rd.meta.Query(ctx, d.ns, query)
+	if found := answer.GetLocated(); lookupErr == nil && len(found.Fallbacks) > 0 && proto.Equal(found.Places[0], p.place) {
+		for _, place := range found.Fallbacks {
+			fallbackErr := d.rd.packs.Read(ctx, d.ns.Id, place, p.offset, data)
+			if fallbackErr == nil || ctx.Err() != nil {
+				return fallbackErr
+			}
+			if !errs.Is(fallbackErr, errs.Damaged) {
+				err = fallbackErr // The block may come back.
+			}
+		}
+		// They may have ended meanwhile, since the block has moved on.
+		answer, _, lookupErr = d.rd.meta.Query(ctx, d.ns, d.again(Range{Offset: p.fileOffset, Length: 1}))
+	}
+	cause := errs.From(err, errs.Unavailable)
+	switch {
+	case errs.Is(lookupErr, errs.NotFound) || errs.Is(lookupErr, errs.Conflict):
+		return d.overtaken(d.rd.namespaces.CheckSuccessor(ctx, d.ns, lookupErr))
+	case lookupErr != nil:
+		cause = errs.New(errs.Unavailable, "%s; and %s", cause.Message, errs.From(lookupErr, errs.Unavailable).Message)
+	case !proto.Equal(answer.Located.Places[0], p.place):
+		p.place = answer.Located.Places[0]
+		return d.read(ctx, p, data)
+	}
+	failure := errs.New(cause.Code, "cannot read %q: %s", d.File.Path, cause.Message)
+	failure.Paths = []*varvepb.PathVersion{{Path: d.File.Path, Version: d.File.Version}}
+	return failure
+}

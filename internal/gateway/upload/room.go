@@ -1,0 +1,154 @@
+package upload
+
+import (
+	"math"
+
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/gateway/admit"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/storage/leases"
+)
+
+// This file is how an upload gets its memory and its staging room, and how it loses them (docs/admission.md).
+
+const (
+	// smallRequestBytes is a small publish with its framing.
+	smallRequestBytes = SmallBytes + 16<<10
+	// uploadOverheadBytes is about what an upload costs beside its buffers.
+	uploadOverheadBytes = 1 << 10
+	// A flow's share of the intake allows too few uploads for buffers of up to fewBlockBytes to fill the pool.
+	fewBlockBytes = 16 << 20
+)
+
+// takeMemory borrows the intake buffer. The upload's share also covers the copy that a batch will make of it.
+func (u *Upload) takeMemory() (err error) {
+	bytes := int(min(int64(u.gatherBytes()+u.largeBytes()), u.leftBytes+1))
+	copied := min(bytes, SmallBytes)
+	weight := int64(bytes + block.CodedBytes(u.scheme(copied), copied) + uploadOverheadBytes)
+	if err := u.shares().Take(u.ctx, u.flow, weight, admit.MemoryTimeout); err != nil {
+		return err
+	}
+	u.shareBytes = weight
+	u.intake, err = u.up.Limits.Borrow(u.ctx, u.up.Limits.Intake, bytes)
+	return err
+}
+
+// startFilling counts a large block's buffer against the flow's share for as long as its sender decides when it comes back.
+func (u *Upload) startFilling(bufferBytes int) (done func(), err error) {
+	if bufferBytes <= fewBlockBytes {
+		return func() {}, nil
+	}
+	weight := min(int64(bufferBytes), u.up.Limits.MostFillingBytes)
+	patience := admit.MemoryTimeout
+	if u.spooled {
+		patience, u.spooled = 0, false // It has waited for these senders before.
+	}
+	return func() { u.up.Limits.Filling.Give(u.flow, weight) }, u.up.Limits.Filling.Take(u.ctx, u.flow, weight, patience)
+}
+
+func (u *Upload) shares() *admission.Shares {
+	if u.small {
+		return u.up.Limits.SmallUploads
+	}
+	return u.up.Limits.LargeUploads
+}
+
+// DropIntake gives back the buffer that bytes arrive in, once no more will.
+func (u *Upload) DropIntake() {
+	u.up.Limits.Intake.Put(u.intake)
+	u.shares().Give(u.flow, u.shareBytes)
+	u.intake, u.shareBytes = nil, 0
+}
+
+// takeBudget sets aside staging room for the whole upload, if its size is known.
+func (u *Upload) takeBudget() error {
+	if u.mayShareLease() {
+		err := u.takeFromLease(u.leftBytes)
+		// Only a lease of its own draws on what a transaction has reserved, or is told that it is the youngest.
+		if u.sized = err == nil; u.to.Transaction == "" || !errs.Is(err, errs.Overloaded) {
+			return u.up.countStaging(err)
+		}
+	}
+	bytes := uint64(0)
+	if u.leftBytes != unbounded {
+		bytes = uint64(u.leftBytes)
+	}
+	whose := leases.Upload{Transaction: u.to.Transaction, Holder: u.flow.Key, Small: u.small && u.nearKeysShare()}
+	own, err := u.up.Leases.Open(u.ns, whose, bytes)
+	if err != nil {
+		return u.up.countStaging(err)
+	}
+	shared := u.lease
+	u.lease, u.own, u.sized = own, true, bytes > 0
+	shared.Release()
+	return nil
+}
+
+// mayShareLease reports whether the upload can do without a round of the log. The shared lease reaches into the room that is kept for
+// small publishes, so others may use it only while it lies outside of that. Small writes to transactions get half of that room.
+func (u *Upload) mayShareLease() bool {
+	limit, free, bytes := u.lease.Settings.GetMaxStagedBytes(), u.lease.FreeBytes(), uint64(u.leftBytes)
+	kept := limit / namespace.KeptShare
+	switch {
+	case u.small && u.to.Transaction == "" || bytes == 0:
+		return true
+	case u.nearKeysShare():
+		return false
+	case u.small:
+		return free >= kept/2+bytes
+	}
+	return bytes <= limit/namespace.SmallShare && free >= kept+bytes
+}
+
+// nearKeysShare reports whether a write to a transaction might take its key beyond its share, which only a lease of its own is told.
+func (u *Upload) nearKeysShare() bool {
+	limit := u.lease.Settings.GetMaxStagedBytes()
+	return u.flow.Key != "" && u.to.Transaction != "" && u.lease.FreeBytes() < limit/namespace.KeptShare+limit/namespace.KeyShare+uint64(u.leftBytes)
+}
+
+func (u *Upload) take(bytes int64) error { return u.up.countStaging(u.takeFromLease(bytes)) }
+
+func (u *Upload) takeFromLease(bytes int64) error {
+	if u.to.Transaction != "" && !u.own {
+		return u.lease.TakeForTransaction(u.ctx, uint64(bytes))
+	}
+	return u.lease.Take(u.ctx, uint64(bytes))
+}
+
+// DropBudget gives back what was set aside for bytes that have not been written. Any that still come take their own.
+func (u *Upload) DropBudget() {
+	switch {
+	case !u.sized:
+	case u.own:
+		u.lease.Shrink(uint64(u.writtenBytes))
+	default:
+		u.lease.Return(uint64(max(u.leftBytes, 0)))
+	}
+	u.sized = false
+}
+
+// nextLease returns another lease of the same kind, with nothing taken.
+func (u *Upload) nextLease() (*leases.Lease, error) {
+	if u.own {
+		// It has no holder, or its earlier lease would pass for another job of the key's.
+		return u.up.Leases.Open(u.ns, leases.Upload{Transaction: u.to.Transaction}, 0)
+	}
+	return u.up.Leases.Acquire(u.ctx, u.ns)
+}
+
+func (up *Uploader) countStaging(err error) error {
+	if errs.Is(err, errs.Overloaded) || errs.Is(err, errs.Full) {
+		up.Limits.Refused.Staging.Add(1)
+	}
+	return err
+}
+
+// unbounded is what is left of an upload whose size is not known.
+const unbounded = math.MaxInt64 - 1
+
+// Wanted reports whether others are going without the memory that the upload holds.
+func (u *Upload) Wanted() bool {
+	return u.shares().Wanted() || u.burst.buffer != nil && (u.up.Limits.Buffers.Wanted() || u.up.Limits.Filling.Wanted())
+}
