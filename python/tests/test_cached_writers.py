@@ -108,10 +108,10 @@ def test_an_exclusive_write_of_several_files_is_applied_once(client, ns, monkeyp
 def test_the_end_of_a_filecache_s_transaction_undoes_no_other_write(client, ns, tmp_path):
     cache = new_cache("filecache", tmp_path)
     client.put(f"{ns}/log", b"0")
-    with cache.transaction:
-        write(cache, f"{ns}/log", "ab", b"1")  # This cache uploads at once.
+    with pytest.raises(varve.Conflict), cache.transaction:
+        write(cache, f"{ns}/log", "ab", b"1")
         client.put(f"{ns}/log", client.read(f"{ns}/log") + b"2")
-    assert client.read(f"{ns}/log") == b"012"
+    assert client.read(f"{ns}/log") == cache.cat(f"{ns}/log") == b"02"
 
 
 def test_a_transaction_reads_its_own_writes(client, ns, simple):

@@ -7,8 +7,10 @@ import json
 import pickle
 import subprocess
 import sys
+import warnings
 import weakref
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from operator import methodcaller
@@ -83,6 +85,11 @@ def in_steps(url):
         yield file.write(b"half")
 
 
+def in_a_thread(url):
+    with ThreadPoolExecutor() as pool:
+        pool.submit(opened(url).writelines, [b"half", None])
+
+
 UNCLOSED = {
     "bytes": lambda url: half(opened(url)),
     "text": lambda url: half(opened(url, "w")),
@@ -105,6 +112,7 @@ UNCLOSED = {
     "savetxt": lambda url: numpy.savetxt(opened(url, "w"), numpy.ones(3)),
     "closed member": lambda url: half(gzip.GzipFile(fileobj=opened(url), mode="wb")).close(),
     "generator": lambda url: next(in_steps(url)),
+    "failed in a thread": in_a_thread,
 }
 
 
@@ -144,11 +152,61 @@ ENDINGS = {
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
-@pytest.mark.parametrize(("through", "mode", "warnings"), [("", "w", "ignore"), ("simplecache::", "wb", "error")])
-def test_a_job_that_loses_a_file_names_it_and_fails(client, ns, through, mode, warnings, ending):
+@pytest.mark.parametrize(("through", "mode", "action"), [("", "w", "ignore"), ("simplecache::", "wb", "error")])
+def test_a_job_that_loses_a_file_names_it_and_fails(client, ns, through, mode, action, ending):
     job = f"opened = lambda: fsspec.open('{through}varve://{ns}/a', '{mode}').open()\n{ENDINGS[ending]}"
-    done = run(job, "-W", f"{warnings}::RuntimeWarning")
+    done = run(job, "-W", f"{action}::RuntimeWarning")
     assert f"varve: {ns}/a was not published" in done.stderr
+    assert (done.returncode, client.namespace(ns).head) == (1, 0)
+
+
+POOLS = {
+    "executor": "concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context('{}'))",
+    "pool": "multiprocessing.get_context('{}').Pool(1)",
+}
+
+
+@pytest.mark.parametrize("start", ["fork", "spawn"])
+@pytest.mark.parametrize("pool", POOLS)
+def test_a_task_that_drops_a_file_fails_and_its_worker_goes_on(client, ns, tmp_path, pool, start):
+    (tmp_path / "job.py").write_text(f"""
+import concurrent.futures, fsspec, json, multiprocessing
+def save(name):
+    json.dump(1, fsspec.filesystem("varve").open("{ns}/" + name, "w"))
+if __name__ == "__main__":
+    with {POOLS[pool].format(start)} as pool:
+        try:
+            list(pool.map(save, "a"))
+        finally:
+            print(*pool.map(abs, [-1]))""")
+    done = subprocess.run([sys.executable, tmp_path / "job.py"], capture_output=True, text=True)
+    assert (done.returncode, done.stdout, client.namespace(ns).head) == (1, "1\n", 0)
+    assert f"{ns}/a was not published" in done.stderr.splitlines()[-1]
+
+
+@THROUGH
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_each_loss_of_a_path_is_named_and_not_only_the_first(ns, through, mode):
+    with warnings.catch_warnings(record=True) as said:
+        warnings.simplefilter("default")
+        files = [half(opened(f"{through}varve://{ns}/a", mode)) for _ in range(2)]
+        files.clear()
+        gc.collect()
+    assert sum(f"{ns}/a was not published" in str(warning.message) for warning in said) == 2
+
+
+@pytest.mark.parametrize("options", [{"buffer_size": 99}, {"compression": "gzip"}], ids=str)
+def test_arrow_s_wrapping_stream_publishes_no_half_from_a_with_block_or_a_job_that_dies(client, fs, ns, options):
+    with pytest.raises((ZeroDivisionError, OSError)), stream(fs, f"{ns}/a", **options) as file:
+        half(file)
+        raise ZeroDivisionError
+    done = run(f"""
+import pyarrow.fs
+def job():
+    file = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fsspec.filesystem("varve"))).open_output_stream("{ns}/a", **{options})
+    file.write(b"half")
+    raise ZeroDivisionError
+job()""")
     assert (done.returncode, client.namespace(ns).head) == (1, 0)
 
 

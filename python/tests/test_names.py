@@ -113,3 +113,21 @@ def test_a_call_that_would_pass_over_what_it_was_given_is_an_error(client, fs, n
         with pytest.raises(FileNotFoundError):
             call()
     assert (client.namespace(ns).head, os.listdir(tmp_path)) == (1, [])
+
+
+def test_a_list_may_name_a_folder_together_with_all_that_is_in_it(client, fs, ns):
+    client.publish(ns, [Put(path, b"") for path in ("a", "d/a", "d/e/b")])
+    with pytest.raises(FileNotFoundError):
+        fs.rm(fs.ls(f"{ns}/d", detail=False))
+    fs.rm(fs.glob(f"{ns}/d/**"))
+    assert (fs.find(ns), client.namespace(ns).head) == ([f"{ns}/a"], 2)
+
+
+def test_on_error_decides_what_a_missing_name_does_to_a_recursive_call(client, fs, ns):
+    client.put(f"{ns}/d/a", b"1")
+    paths = [f"{ns}/d/a", f"{ns}/typo"]
+    assert fs.cat(paths, recursive=True, on_error="omit") == {f"{ns}/d/a": b"1"}
+    with pytest.raises(FileNotFoundError):
+        fs.cp(paths, f"{ns}/e/", recursive=True)
+    fs.cp(paths, f"{ns}/e/", recursive=True, on_error="ignore")
+    assert fs.find(ns) == [f"{ns}/d/a", f"{ns}/e/a"]

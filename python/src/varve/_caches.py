@@ -81,6 +81,26 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
     _adopt(file, notes)
     if "r" in mode and not file.autocommit:  # fsspec takes the mode r+ for a reader's, and leaves it out of the transaction.
         fs.transaction.files.append(file)
+    if (beneath := varve_beneath(fs))._intrans and file.autocommit and (transaction := beneath._transaction) is not None:
+        transaction.files.append(_Within(file))
+
+
+class _Within:
+    """A cache's file in the transaction of the file system beneath. Its `close` writes it there, so must come before the end."""
+
+    def __init__(self, file: Any) -> None:
+        self._file, self.path = file, file.path
+
+    @property
+    def closed(self) -> bool:
+        return bool(self._file.closed)
+
+    def commit(self) -> None:
+        pass
+
+    def discard(self) -> None:
+        self._file._varve.refused |= not self.closed
+        self._file._varve_writer.end()
 
 
 def _adopt(file: Any, notes: _Notes) -> None:
@@ -147,7 +167,7 @@ def _commit(file: Any) -> None:
         _commit_plainly(file)
         return
     if file.fn == notes.copy:
-        return  # It has been published. The transaction of `filecache::` asks again.
+        return  # It has been published.
     notes.refused |= not file.closed
     _files[file.fn] = file
     try:
@@ -247,6 +267,10 @@ WholeFileCacheFileSystem.pipe_file = _creating(WholeFileCacheFileSystem.pipe_fil
 SimpleCacheFileSystem.pipe_file = _creating(SimpleCacheFileSystem.pipe_file)
 WriteCachedTransaction.start, SimpleCacheFileSystem.start_transaction = _start, _start_transaction
 LocalTempFile.__del__, LocalTempFile.discard = _finalize, _discard
+
+
+def is_cache_s_file(local: object) -> bool:
+    return local in _files
 
 
 def digest(file: Any) -> bytes:

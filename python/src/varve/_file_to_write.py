@@ -9,7 +9,6 @@ from typing import Any
 
 from fsspec.compression import compr
 from fsspec.core import OpenFiles
-from fsspec.implementations.zip import ZipFileSystem
 
 from ._sources import SPOOL_BYTES
 from ._writers import Writer
@@ -148,7 +147,7 @@ class Compressed(io.BufferedIOBase):
             self._file.close()
 
 
-def _is_ours(file: Any) -> bool:
+def is_ours(file: Any) -> bool:
     """It may be a cache's. Any other file system's files are left alone."""
     return "_varve_writer" in getattr(file, "__dict__", ())
 
@@ -161,23 +160,13 @@ class _Codec:
 
     def __call__(self, *arguments: Any, **options: Any) -> Any:
         compressor = self._plain(*arguments, **options)
-        return Compressed(compressor, arguments[0]) if arguments and _is_ours(arguments[0]) else compressor
+        return Compressed(compressor, arguments[0]) if arguments and is_ours(arguments[0]) else compressor
 
 
 def adapt_compressors() -> None:
     for name, codec in list(compr.items()):
         if name is not None and not isinstance(codec, _Codec):
             compr[name] = _Codec(codec)
-
-
-_close_zip_plainly = ZipFileSystem.close
-
-
-def _close_zip(archive: Any) -> None:
-    """fsspec's own leaves the file beneath to its finalizer."""
-    _close_zip_plainly(archive)
-    for file in filter(_is_ours, getattr(archive.of, "fobjects", ())):
-        file.close()
 
 
 def _all_or_none(step: Callable[..., Any]) -> Callable[..., Any]:
@@ -187,7 +176,7 @@ def _all_or_none(step: Callable[..., Any]) -> Callable[..., Any]:
         try:
             return step(several, *arguments)
         except BaseException:
-            for file in filter(_is_ours, [*several.files, *(file for one in several for file in one.fobjects)]):
+            for file in filter(is_ours, [*several.files, *(file for one in several for file in one.fobjects)]):
                 with suppress(FileNotFoundError):
                     if not file.closed:
                         file.discard()
@@ -196,5 +185,4 @@ def _all_or_none(step: Callable[..., Any]) -> Callable[..., Any]:
     return discarding
 
 
-ZipFileSystem.close = _close_zip
 OpenFiles.__enter__, OpenFiles.__exit__ = _all_or_none(OpenFiles.__enter__), _all_or_none(OpenFiles.__exit__)

@@ -27,6 +27,7 @@ def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None) -> list[s
     if maxdepth is not None and maxdepth < 1:
         raise Invalid("maxdepth must be at least 1")
     found: set[str] = set()
+    absent: set[str] = set()
     for path in map(fs._strip_protocol, [paths] if isinstance(paths, str | os.PathLike) else paths):
         pattern = pattern_of(fs, path)
         names = [path] if pattern is None else fs.glob(pattern, maxdepth=maxdepth)
@@ -35,9 +36,10 @@ def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None) -> list[s
         for name in names if recursive and depth != 0 else ():
             found.update(inner := fs.find(name, maxdepth=depth, withdirs=True))
             if not inner and pattern is None:
-                raise NoSuchFile(f"there is nothing at {path}")
-    if not found:
-        raise NoSuchFile(f"nothing matches {paths}")
+                absent.add(name)
+    # An absent name stays in, so that the call fails at it unless its `on_error` says otherwise.
+    if found <= absent:
+        raise NoSuchFile(f"there is nothing at {paths}")
     return sorted(found)
 
 

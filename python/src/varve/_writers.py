@@ -13,6 +13,7 @@ from collections import deque
 from contextlib import suppress
 from functools import cache
 from types import FrameType
+from typing import Any
 
 from .errors import Invalid
 
@@ -84,14 +85,14 @@ class Writer:
             warnings.warn_explicit(_explain([self.path]), RuntimeWarning, __file__, 0, __name__)
 
 
-def raise_if_dropped() -> None:
+def raise_if_dropped(outcome: str = "this call did nothing") -> None:
     """Raises once for each dropped file."""
     paths = []
     with suppress(IndexError):
         while _unraised:
             paths.append(_unraised.popleft())
     if paths:
-        raise Invalid(f"{_explain(paths)}; this call did nothing")
+        raise Invalid(f"{_explain(paths)}; {outcome}")
 
 
 def check_all_closed(host: str) -> None:
@@ -161,11 +162,23 @@ def _report_at_exit() -> None:
 
 @cache
 def _watch_worker(_pid: int) -> None:
-    """A worker of `multiprocessing` ends by `os._exit`, and runs only that module's handlers."""
+    """A worker of `multiprocessing` ends by `os._exit`, and runs only that module's handlers.
+
+    No pool looks at its status. But each fails a task whose result cannot be pickled, so that is where the loss is raised.
+    """
     if (processes := sys.modules.get("multiprocessing")) and processes.parent_process():
+        from multiprocessing.reduction import ForkingPickler
         from multiprocessing.util import Finalize
 
         Finalize(None, _report_in_worker, exitpriority=-1000)
+        pickle_plainly = ForkingPickler.dumps
+
+        def pickle_result(*arguments: Any, **options: Any) -> Any:
+            if threading.current_thread() is threading.main_thread():  # A queue's own thread would only lose the item.
+                raise_if_dropped("the worker's result was not sent")
+            return pickle_plainly(*arguments, **options)
+
+        ForkingPickler.dumps = staticmethod(pickle_result)  # type: ignore[method-assign]
 
 
 def _report_in_worker() -> None:

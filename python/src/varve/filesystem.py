@@ -21,6 +21,7 @@ from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
 
+from . import _archives, _layers  # noqa: F401 (they adapt fsspec's own)
 from ._caches import appended_to, check_whole, digest
 from ._copies import placing
 from ._downloads import Wanted, download
@@ -315,9 +316,10 @@ class VarveFileSystem(AbstractFileSystem):
                 if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
                     return call.changes[at.with_path("")].append(Delete(at.path, recursive=True, missing_ok=not found))
-            for name in self.expand_path(path, recursive, maxdepth) if path else ():
-                # A folder that a pattern has matched is passed over. One that is named is refused, like any absent file.
-                if not recursive and name in named or not self.isdir(name):
+            names = dict.fromkeys(self.expand_path(path, recursive, maxdepth) if path else ())
+            for name in names:
+                # A folder that a pattern has matched is passed over. One that is named and would stay is an absent file.
+                if not self.isdir(name) or not recursive and name in named and not names.keys() >= set(self.find(name)):
                     self.rm_file(name)
 
     def rm_file(self, path: str) -> None:
