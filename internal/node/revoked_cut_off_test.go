@@ -95,12 +95,18 @@ func TestToTakeAccessAwayIsPendingUntilEveryGatewayHasHeard(t *testing.T) {
 	for _, withdraw := range withdrawals {
 		l.await("every gateway has heard", func() bool { return withdraw(l.admin) == nil })
 	}
+	for _, former := range []client.Key{key, lab} {
+		if a := l.send(former, gateway, "GET /tiles", nil); a.status != http.StatusForbidden {
+			t.Errorf("the gateway is said to have heard, and gives %s %d", former.Name, a.status)
+		}
+	}
 	l.partition(func(from, to string) bool {
 		return from != tester && (from == gateway.Advertise || to == gateway.Advertise)
 	})
 	for _, former := range []client.Key{key, lab} {
-		if a := l.send(former, gateway, "GET /tiles", nil); a.status == http.StatusOK {
-			t.Errorf("the gateway is said to have heard, and lets %s in", former.Name)
+		// Any other failure could come of the cut alone.
+		if a := l.send(former, gateway, "HEAD /tiles", nil); a.status != http.StatusForbidden {
+			t.Errorf("the gateway is said to have heard, and cut off again gives %s %d", former.Name, a.status)
 		}
 	}
 	if err := l.admin.RevokeKey(ctx, "never"); client.Code(err) != client.NotFound {
