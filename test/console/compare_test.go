@@ -60,6 +60,48 @@ func TestABranchIsComparedWithItsBaseAndShowsItsConflicts(t *testing.T) {
 	}
 }
 
+func TestABranchThatMayConflictInADeletedFolderDoesNotLookClean(t *testing.T) {
+	c, admin := start(t)
+	publish(t, admin, "Base", put("d/old", "0"))
+	branch, err := admin.Begin(t.Context(), "tiles", client.BeginOptions{Branch: "fix"})
+	must(t, err)
+	_, err = branch.Publish(t.Context(), []client.Change{client.Delete("d/").Recursive()}, client.PublishOptions{})
+	must(t, err)
+	b := newBrowser(t, c)
+	b.signIn()
+	b.open("ns/tiles/diff?at=fix")
+	b.want(`$$("#behind").length`, "0")
+	publish(t, admin, "A colleague's", put("d/new", "1"))
+	b.open("ns/tiles/diff?at=fix")
+	b.want(`$("#behind a").innerText`, "Others have committed since the base")
+	b.follow("Others have committed since the base")
+	b.want(changes, "added d/new")
+}
+
+func TestCompareSaysWhenOnlyTheTypeDiffers(t *testing.T) {
+	c, admin := start(t)
+	publish(t, admin, "First", put("a", "0"), put("b", "0"))
+	publish(t, admin, "Typed", put("a", "0").WithContentType("text/plain"), put("b", "1"))
+	b := newBrowser(t, c)
+	b.signIn()
+	b.open("ns/tiles/diff?from=v1")
+	b.want(changes, "modified a type or metadata only, modified b")
+}
+
+func TestTheLogTakesAPathAsTheCommandLineDoes(t *testing.T) {
+	c, admin := start(t)
+	publish(t, admin, "Runs", put("run1/a", "a"), put("run10/a", "a"))
+	b := newBrowser(t, c)
+	b.signIn()
+	b.open("ns/tiles/log?path=run1")
+	b.follow("Runs")
+	b.want(changes, "added run1/a")
+	for _, path := range []string{"run", "run/"} {
+		b.open("ns/tiles/log?path=" + path)
+		b.want(alert, "not_found")
+	}
+}
+
 func TestTheOldestKeptCommitsLinkLeadsToItsFiles(t *testing.T) {
 	c, admin := start(t)
 	if set := c.Varve("ns", "set", "tiles", "--keep-versions", "2", "--yes"); set.Exit != 0 {

@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/base64"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -47,11 +48,21 @@ func (v *visit) files() error {
 
 func (v *visit) log() error {
 	from, _ := strconv.ParseUint(v.Value("page"), 10, 64) // Anything else means the first page.
-	log, err := call[varvepb.LogResponse](v, "Log", &varvepb.LogRequest{Namespace: v.Namespace, Ref: v.Ref, Path: v.Path, From: from, Limit: pageRows})
-	if err != nil {
+	// As for `varve log`, a path that was never a file may be a folder whose slash was left out.
+	for _, path := range slices.Compact([]string{v.Path, asFolder(v.Path)}) {
+		log, err := call[varvepb.LogResponse](v, "Log", &varvepb.LogRequest{Namespace: v.Namespace, Ref: v.Ref, Path: path, From: from, Limit: pageRows})
+		if err != nil {
+			return err
+		}
+		if len(log.Entries) > 0 || log.Next != 0 || from != 0 || path == "" {
+			v.Path = path
+			return v.show("log", log)
+		}
+	}
+	if err := v.checkExists(v.Ref); err != nil {
 		return err
 	}
-	return v.show("log", log)
+	return v.show("log", &varvepb.LogResponse{})
 }
 
 func (v *visit) cursor() ([]byte, error) {
@@ -74,6 +85,14 @@ func steady(ref string, at uint64) string {
 func (v *visit) Steady(at uint64) string { return steady(v.Ref, at) }
 
 func isFolder(path string) bool { return path == "" || strings.HasSuffix(path, "/") }
+
+// asFolder leaves alone a path that has no room for a slash.
+func asFolder(path string) string {
+	if isFolder(path) || len(path) >= names.MaxPathBytes {
+		return path
+	}
+	return path + "/"
+}
 
 // crumb is one step of a path.
 type crumb struct{ Name, Path string }

@@ -15,6 +15,8 @@ type comparison struct {
 	From, To string
 	// Branch says that To is a branch or a transaction, and From its base.
 	Branch bool
+	// Behind says that others have committed since the base.
+	Behind bool
 	// Conflicts says what other commits have done since the base, for the paths of this page that they have changed too.
 	Conflicts map[string]string
 }
@@ -66,14 +68,18 @@ func (v *visit) diffBranch(base uint64) error {
 	if err != nil {
 		return err
 	}
-	page.Branch, page.Conflicts = true, map[string]string{}
+	newest, err := v.firstFile("", "/")
+	if err != nil {
+		return err
+	}
+	page.Branch, page.Behind, page.Conflicts = true, newest.At != base, map[string]string{}
 	for _, d := range page.Differences {
+		if !page.Behind {
+			break
+		}
 		list, err := v.firstFile("", d.Path)
 		if err != nil {
 			return err
-		}
-		if list.At == base {
-			break
 		}
 		if exists := len(list.Files) > 0 && list.Files[0].Path == d.Path; exists && list.Files[0].Version > base {
 			page.Conflicts[d.Path] = "written in " + names.VersionRef(list.Files[0].Version)
@@ -104,10 +110,7 @@ func (v *visit) compare(fromRef string) (*comparison, error) {
 		return nil, err
 	}
 	v.Path = strings.TrimLeft(v.Path, "/")
-	folder := v.Path
-	if !isFolder(folder) {
-		folder += "/"
-	}
+	folder := asFolder(v.Path)
 	diff, err := call[varvepb.DiffResponse](v, "Diff", &varvepb.DiffRequest{
 		Namespace: v.Namespace, FromRef: fromRef, ToRef: v.Ref, Prefix: folder, From: cursor, Limit: pageRows,
 	})
@@ -128,17 +131,17 @@ func (v *visit) compare(fromRef string) (*comparison, error) {
 		}
 	}
 	if len(diff.Differences) == 0 && len(diff.Next) == 0 {
-		err = v.checkExists(page.To, folder)
+		err = v.checkExists(page.To)
 	}
 	return page, err
 }
 
-// checkExists keeps a mistyped path from passing for one in which nothing differs.
-func (v *visit) checkExists(ref, folder string) error {
-	inside, folderErr := v.firstFile(ref, folder)
+// checkExists keeps a mistyped path from passing for one in which nothing has changed.
+func (v *visit) checkExists(ref string) error {
+	inside, folderErr := v.firstFile(ref, asFolder(v.Path))
 	named, err := v.firstFile(ref, v.Path)
 	if err = cmp.Or(folderErr, err); err != nil || len(inside.Files)+len(inside.Next) > 0 || len(named.Files) > 0 && named.Files[0].Path == v.Path {
 		return err
 	}
-	return errs.New(errs.NotFound, "neither version has a folder or a file %q", v.Path)
+	return errs.New(errs.NotFound, "there is no folder or file %q", v.Path)
 }
