@@ -37,6 +37,8 @@ fsspec's `zip` file system closes the file beneath only from `__del__`, so its `
 numpy, joblib, Pillow and rasterio. None drops a file that it has opened itself. Three things do not work. `fsspec.open("zip://a::varve://…", "wb", zip={"mode": "w"})` leaves the archive to a finalizer, and now fails loudly.
 h5py reads back from a large file, which the local file of a cache refuses in the mode `wb`. And `to_netcdf(URL)` opens its file as text, so it fails on `memory://` too.
 
+[Entry 122](122-the-clients-fixes-tried-by-another.md) has since mended the chained `zip`, and tasks in a pool.
+
 **The boundary.** The destructor of pyarrow's buffered or compressed stream calls `close` from C++ just as its writer would. Nothing tells the two apart, so it publishes.
 
 **Two more of the file system's bugs.** HDF5 calls `truncate` on any file that can seek, and the error killed Python. The file now has `truncate`, and `read`, which HDF5 needs once its cache is full.

@@ -164,21 +164,21 @@ def _report_at_exit() -> None:
 def _watch_worker(_pid: int) -> None:
     """A worker of `multiprocessing` ends by `os._exit`, and runs only that module's handlers.
 
-    No pool looks at its status. But each fails a task whose result cannot be pickled, so that is where the loss is raised.
+    No pool looks at its status. But each fails a task whose result cannot be sent, so that is where the loss is raised.
     """
     if (processes := sys.modules.get("multiprocessing")) and processes.parent_process():
-        from multiprocessing.reduction import ForkingPickler
+        from multiprocessing.connection import Connection
         from multiprocessing.util import Finalize
 
         Finalize(None, _report_in_worker, exitpriority=-1000)
-        pickle_plainly = ForkingPickler.dumps
+        send_plainly = Connection.send_bytes
 
-        def pickle_result(*arguments: Any, **options: Any) -> Any:
+        def send_result(*arguments: Any, **options: Any) -> None:
             if threading.current_thread() is threading.main_thread():  # A queue's own thread would only lose the item.
                 raise_if_dropped("the worker's result was not sent")
-            return pickle_plainly(*arguments, **options)
+            send_plainly(*arguments, **options)
 
-        ForkingPickler.dumps = staticmethod(pickle_result)  # type: ignore[method-assign]
+        Connection.send_bytes = send_result  # type: ignore[method-assign]
 
 
 def _report_in_worker() -> None:
