@@ -36,6 +36,7 @@ func aBucketInTheHostsNameIsRefused(u user, c *harness.Cluster) {
 	}
 	for _, host := range []string{
 		"hosted.localhost:9000", "never-made.localhost", "hosted.s3.localhost", "hosted.127.0.0.1:9000", "HOSTED.gateway.example.", "hosted--work.gateway.example",
+		"my.tiles.localhost", "longer-than-the-name-of-any-namespace-can-be.localhost",
 	} {
 		for _, line := range []string{"PUT /hosted-june/a", "DELETE /hosted-june/a", "GET /hosted-june/a", "PUT /hosted-july", "DELETE /hosted-june", "GET /"} {
 			if a := at(host, line); a.code() != "InvalidRequest" || !strings.Contains(a.text("Message"), "path style") {
@@ -46,7 +47,7 @@ func aBucketInTheHostsNameIsRefused(u user, c *harness.Cluster) {
 	if head(u.t, c, "hosted-june") != 0 {
 		u.t.Error("another namespace was written")
 	}
-	for _, host := range []string{"localhost:9000", "hosted", "proxy.example:443", "192.0.2.1", "[::1]:9000"} {
+	for _, host := range []string{"localhost:9000", "s3.localhost", "hosted", "proxy.example:443", "192.0.2.1", "[::1]:9000"} {
 		if a := at(host, "PUT /hosted/a"); a.status != http.StatusOK {
 			u.t.Errorf("a bucket in the path at %s gets %v", host, a)
 		}

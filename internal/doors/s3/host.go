@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// shortestBucket is S3's rule, by which an SDK goes. So s3.localhost has no bucket in it, and my.tiles.localhost has.
+const shortestBucket = 3
+
 // checkHost refuses a request that has its bucket in the host's name, as SDKs put it unless they are told otherwise. Its key's
 // first folder would be taken for the bucket. A host that is none of the node's own has a bucket in it if it lies under one of
 // those, or begins with a namespace. Any other is a proxy's name.
@@ -17,8 +20,11 @@ func (r *request) checkHost() error {
 	if !dotted || net.ParseIP(host) != nil || slices.Contains(r.hosts, host) {
 		return nil
 	}
-	under := func(own string) bool { return strings.HasSuffix(host, "."+own) }
-	if l := locate(bucket, ""); !l.named() || !slices.ContainsFunc(r.hosts, under) && !r.caller.Knows(l.namespace) {
+	under := func(own string) bool {
+		before, found := strings.CutSuffix(host, "."+own)
+		return found && len(before) >= shortestBucket
+	}
+	if l := locate(bucket, ""); !slices.ContainsFunc(r.hosts, under) && (!l.named() || !r.caller.Knows(l.namespace)) {
 		return nil
 	}
 	return refusal(http.StatusBadRequest, "InvalidRequest", "the bucket goes in the path, and not in the host's name: set the client to path style. "+
