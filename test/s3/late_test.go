@@ -160,12 +160,12 @@ func aLateBucketCallTouchesNoOtherNamespace(u user, c *harness.Cluster) {
 	}
 }
 
-func aRefusedDeleteBucketErasesNothingLater(u user, _ *harness.Cluster) {
+// The bucket loses its history too, or that alone would refuse the late attempt.
+func aRefusedDeleteBucketErasesNothingLater(u user, c *harness.Cluster) {
 	for _, attempt := range []int{2, 1} {
-		var kept string
 		u.ok("PUT /kept/a", nil)
-		u.overtake(attempt, "BucketNotEmpty", "DELETE /kept", nil, func() { kept = u.keepVersion("/kept") })
-		u.wantObject(kept, "kept")
+		u.overtake(attempt, "BucketNotEmpty", "DELETE /kept", nil, func() { u.ok("DELETE /kept/a", nil); forgetHistory(u, c, "kept") })
+		u.ok("GET /kept", nil)
 	}
 }
 

@@ -176,17 +176,22 @@ func (s *sim) drawChange(tree files) *pb.Change {
 	return c
 }
 
+// withoutDoorHeaders is for changes that may go into a plain commit. The S3 door takes no idempotency key, and its names for calls take in the headers.
+func withoutDoorHeaders(changes []*pb.Change) (bare []*pb.Change) {
+	for _, change := range changes {
+		if change.Object != nil {
+			change = change.CloneVT()
+			change.Object = nil
+		}
+		bare = append(bare, change)
+	}
+	return bare
+}
+
 // drawChanges sometimes repeats an earlier request's, as a job that runs again would.
 func (s *sim) drawChanges(tree files) (changes []*pb.Change) {
 	if earlier := s.log[len(s.log)-1-s.IntN(min(len(s.log), 12))].command.GetCommit().GetChanges(); len(earlier) > 0 && len(earlier) < MaxPieceChanges && s.oneIn(3) {
-		for _, change := range earlier {
-			if change.Object != nil {
-				change = change.CloneVT()
-				change.Object = nil // The S3 door takes no idempotency key, so only a long transaction has both.
-			}
-			changes = append(changes, change)
-		}
-		return changes
+		return withoutDoorHeaders(earlier)
 	}
 	for range oneOf(s, 1, 1, 1, 2, 2, 3, 5) {
 		change := s.drawChange(tree)

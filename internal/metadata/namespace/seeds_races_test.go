@@ -127,7 +127,7 @@ func (s *sim) mendSlowly() {
 func (s *sim) offerPacksAgain() {
 	for range 8 {
 		if commit := s.log[len(s.log)-1-s.IntN(min(len(s.log), 40))].command.GetCommit(); len(commit.GetPacks()) > 0 && len(commit.Changes) > 0 {
-			s.publish(&pb.Commit{Changes: commit.Changes, Packs: commit.Packs, Protection: commit.Protection})
+			s.publish(&pb.Commit{Changes: withoutDoorHeaders(commit.Changes), Packs: commit.Packs, Protection: commit.Protection})
 			return
 		}
 	}
