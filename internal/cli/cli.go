@@ -95,7 +95,7 @@ func (a *app) rootCommand() *cobra.Command {
 	flags.DurationVar(&a.retryFor, "retry-for", 15*time.Second, "keep retrying for this long while nothing makes progress")
 	flags.StringVar(&a.configFile, "config", "", "`FILE` with the cluster's endpoints and your key (default: $VARVE_CONFIG, or a default place); for serve, with the node's settings")
 	flags.StringSliceVar(&a.endpoints, "endpoint", nil, "`URL` of a gateway, instead of the config's; may be repeated")
-	flags.StringSliceVar(&a.namespaceIDs, "namespace-id", nil, "`NAME=ID` of the very namespace that is meant, whose numbered versions then read even while the root is down too")
+	flags.StringSliceVar(&a.namespaceIDs, "namespace-id", nil, "`NAME=ID` of the very namespace that is meant, and no other of its name")
 
 	addGroup(root, "Files:", a.putCommand(), a.syncCommand(), a.getCommand(), a.catCommand(), a.lsCommand(), a.statCommand(), a.duCommand(),
 		a.rmCommand(), a.cpCommand(), a.mvCommand(), a.verifyCommand())
