@@ -23,6 +23,8 @@ transaction has written. So a removed array conflicts, and a group's attributes 
 So a transaction that deletes the metadata, or overwrites it and writes a path that rests on it, now claims the folder. The first thought was to claim for any write of the metadata. But a group's `zarr.json` cannot be told from an array's, so each consolidation
 would have lost to every chunk in the store. One that overwrites only the metadata, with another grid, is therefore not caught, and nor is a plain commit of that file. Either also spoils the chunks that were there before, race or none.
 
+That claim let `ours` delete the chunks of others, and has become a guard that can only conflict: see [journal 124](124-testing-the-doors-and-the-machines.md).
+
 **Choosing a side.** `ours` would put our chunks under their metadata, or our metadata over their chunks, unless the folder is claimed and so becomes ours as a whole. Only then does it override. `theirs` could have left out all that we wrote under the array,
 but would then drop paths that no conflict had listed, plain files beside a group among them. So it stays a conflict. To write the metadata again answers it, as for any path, which lets a branch get past a change of attributes.
 

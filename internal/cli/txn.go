@@ -3,13 +3,16 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 func (a *app) txnCommand() *cobra.Command {
@@ -73,6 +76,9 @@ func (a *app) committing(use, short string, parse func(*client.Client, string) (
 			}
 			outcome, err := t.Commit(ctx, f.options)
 			if err != nil {
+				if slices.ContainsFunc(errs.From(err, "").Paths, func(p *varvepb.PathVersion) bool { return names.IsZarrMetadata(p.Path) }) {
+					a.onContest = "Run the job again. Or, if the chunks of both fit one side's metadata, write that again at " + t.Address("PATH").String() + " and repeat this command."
+				}
 				return err
 			}
 			return a.printOutcome(outcome, t.Namespace, outcome, "")

@@ -1,9 +1,11 @@
 package namespace
 
 import (
+	"math"
 	"slices"
 	"strings"
 
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -11,23 +13,16 @@ import (
 
 // A chunk of a Zarr array means nothing without the array's metadata, which says which cells it holds. So what a long transaction
 // writes rests on the nearest metadata file above it, and conflicts if another commit has changed that. In the other order of
-// commits, a transaction that replaces an array claims its folder, and so conflicts with the chunks that others have written there.
+// commits, a transaction that may replace an array guards it, and conflicts if others have written there. Either conflict lists the metadata.
 //
 // Only names are looked at, so a group's zarr.json counts as an array's. It is the nearest for no chunk.
 
 // maxArraysToMeet bounds what a commit looks at for each metadata file that it changes beside the staged commit.
 const maxArraysToMeet = 256
 
-func metadataNames() [2]string { return [...]string{"zarr.json", ".zarray"} }
-
 // folderOf returns the folder that a file or a folder lies in.
 func folderOf(path string) string {
 	return path[:strings.LastIndexByte(strings.TrimSuffix(path, "/"), '/')+1]
-}
-
-func isMetadata(path string) bool {
-	name, names := path[strings.LastIndexByte(path, '/')+1:], metadataNames()
-	return name == names[0] || name == names[1]
 }
 
 func (s step) heedsArrays(t *pb.Transaction) bool {
@@ -58,7 +53,7 @@ func (a arrays) above(folder string) []metadataFile {
 	if known {
 		return found
 	}
-	for _, name := range metadataNames() {
+	for _, name := range names.ZarrMetadata() {
 		m := metadataFile{path: folder + name}
 		var file *pb.File
 		if file, m.changed = a.head().lastChange(m.path); file == nil && m.changed <= a.lease.Transaction.Base {
@@ -82,45 +77,62 @@ func (a arrays) above(folder string) []metadataFile {
 func (a arrays) check(l *pb.StagedCommit, path string) {
 	t := a.lease.Transaction
 	for _, m := range a.above(folderOf(path)) {
-		if m.path == path {
-			continue
+		if a.mayReplace(m, path) {
+			a.guardArray(a.lease, m.path)
 		}
-		if m.own != nil && m.own.Base == 0 && m.changed != 0 && !a.claimed(a.lease.Id, m.path) {
-			a.claimArray(a.lease, m.path)
-			a.settle(l)
-		}
-		if m.changed > max(t.Base, m.own.GetBase()) && !a.overridesArray(a.lease, m.path) {
+		if m.path != path && m.changed > max(t.Base, m.own.GetBase()) && !a.overridesArray(a.lease, m.path) {
 			addConflict(l, m.path)
 		}
 	}
 }
 
-// settle takes out of the conflicts what a new claim lets "ours" override. A full list stays, since it may have left others out.
-func (a arrays) settle(l *pb.StagedCommit) {
-	if len(l.Conflicts) < maxPathsInError {
-		l.Conflicts = slices.DeleteFunc(l.Conflicts, func(listed string) bool {
-			return a.overridesArray(a.lease, listed) && !a.intentAt(a.lease.Id, listed).GetConditional()
-		})
+// mayReplace reports whether a written path shows that an array needs a guard. To write only its metadata, as a resize does, needs none.
+// Nor does a folder that was deleted or restored, unless "theirs" would keep chunks there.
+func (a arrays) mayReplace(m metadataFile, path string) bool {
+	switch {
+	case m.own == nil || m.own.Base != 0 || m.changed == 0:
+		return false
+	case a.claimed(a.lease.Id, folderOf(m.path)):
+		return m.own.File != nil && a.lease.Transaction.OnConflict == theirs
 	}
-}
-
-// maySettle reports whether the rest of the check could do that for some.
-func (s step) maySettle(l *pb.StagedCommit, t *pb.Transaction) bool {
-	return s.heedsArrays(t) && t.OnConflict == ours && slices.ContainsFunc(l.Conflicts, isMetadata)
+	return m.path != path
 }
 
 // overridesArray reports whether the commit makes an array's whole folder what the transaction sees. Any other choice of a side
 // would leave the chunks of one under the metadata of the other.
 func (s step) overridesArray(lease *pb.Lease, metadata string) bool {
-	return lease.Transaction.OnConflict == ours && s.claimed(lease.Id, metadata)
+	return lease.Transaction.OnConflict == ours && s.claimed(lease.Id, folderOf(metadata))
 }
 
-// claimArray is for a transaction that deletes an array's metadata, or writes both that and chunks. It is how a tool replaces an
-// array if it cannot delete a folder, as through S3. One that only writes the metadata, to resize the array, say, claims nothing.
-func (s step) claimArray(lease *pb.Lease, metadata string) {
-	s.batch.Put(numberTextKey(tableClaims, lease.Id, folderOf(metadata)), &pb.Mark{})
-	lease.Transaction.Restores = true // It still sees files of its base there, which "ours" may put back.
-	s.leases.renew(lease, s.header.LoggedMs)
+// guardArray is for a transaction that deletes an array's metadata, or writes both that and chunks. That is how a tool replaces an
+// array if it cannot delete a folder, as through S3, but also how one appends. So the chunks that others have written there may be
+// neither kept nor dropped, and all that a guard ever does is to conflict. Its row is a claim on the metadata's path.
+func (s step) guardArray(lease *pb.Lease, metadata string) {
+	if key := numberTextKey(tableClaims, lease.Id, metadata); !marked(s.rows, key) {
+		s.batch.Put(key, &pb.Mark{})
+		s.leases.renew(lease, s.header.LoggedMs)
+	}
+}
+
+// checkGuard is for a path in a guarded array's folder that another commit has changed, last at the given version.
+func (s step) checkGuard(l *pb.StagedCommit, lease *pb.Lease, metadata, path string, changed uint64) {
+	t, intent := lease.Transaction, s.intentAt(lease.Id, path)
+	kept := t.OnConflict == theirs || intent == nil && !s.claimed(lease.Id, path)
+	if kept && path != metadata && changed > max(t.Base, intent.GetBase()) && s.intentAt(lease.Id, metadata).GetBase() == 0 {
+		addConflict(l, metadata)
+	}
+}
+
+// meetGuards comes before another commit's change to a path, once the staged commit's check has come to its claims.
+func (s step) meetGuards(l *pb.StagedCommit, lease *pb.Lease, path string) {
+	for folder := path; folder != ""; {
+		folder = folderOf(folder)
+		for _, name := range names.ZarrMetadata() {
+			if marked(s.rows, numberTextKey(tableClaims, lease.Id, folder+name)) {
+				s.checkGuard(l, lease, folder+name, path, math.MaxUint64)
+			}
+		}
+	}
 }
 
 // meetArray comes before another commit's change to a metadata file. The staged commit's check begins again if it has passed an intent

@@ -63,8 +63,16 @@ func TestChunksAreNeverCommittedUnderMetadataThatTheyWereNotWrittenFor(t *testin
 		"theirs":                     {puts(chunk), puts(array), theirs, []string{array}},
 		"theirs, and both replace":   {puts(array, chunk), puts(array), theirs, []string{array}},
 		"chunks first, folder gone":  {changes{removing("g/a/"), put(array)}, puts(chunk), "", []string{chunk}},
-		"chunks first, files gone":   {changes{del(array), put(array)}, puts(chunk), "", []string{chunk}},
-		"chunks first, overwritten":  {puts(array, "g/a/c/0/0"), puts(chunk), "", []string{chunk}},
+		"chunks first, files gone":   {changes{del(array), put(array)}, puts(chunk), "", []string{array}},
+		"chunks first, overwritten":  {puts(array, "g/a/c/0/0"), puts(chunk), "", []string{array}},
+		"chunks first, ours":         {puts(array, "g/a/c/0/0"), puts(chunk), ours, []string{array}},
+		"chunks first, theirs":       {puts(array, "g/a/c/0/0"), puts(chunk), theirs, []string{array}},
+		"the same chunk, theirs":     {puts(array, chunk), puts(chunk), theirs, []string{array}},
+		"the same chunk, ours":       {puts(array, chunk), puts(chunk), ours, nil},
+		"folder gone, theirs":        {changes{removing("g/a/"), put(array)}, puts(chunk), theirs, []string{array}},
+		"ours, and both append":      {puts(array, chunk), puts(array, "g/a/c/2/0"), ours, []string{array}},
+		"ours, beside a group":       {puts("g/zarr.json", "g/notes.txt"), puts(chunk), ours, []string{"g/zarr.json"}},
+		"ours, a removed group":      {changes{del("g/zarr.json")}, puts(chunk), ours, []string{"g/zarr.json"}},
 		"chunks first, then resized": {puts(array), puts(chunk), "", nil},
 		"two regions":                {puts(chunk), puts("g/a/c/2/0"), "", nil},
 		"another array":              {puts(chunk), puts("g/b/.zarray", "g/ab/zarr.json", "g/a/notzarr.json"), "", nil},
@@ -95,11 +103,20 @@ func TestChunksAreNeverCommittedUnderMetadataThatTheyWereNotWrittenFor(t *testin
 	}
 }
 
-func TestOursReplacesAnArrayWhole(t *testing.T) {
+func TestAnAppendKeepsTheChunksThatCameFirstOnceItsMetadataIsWrittenAgain(t *testing.T) {
 	b := newRig(t).withArrays(puts("g/a/zarr.json", "g/a/c/1/0")...)
+	b.commit(put("g/a/c/0/1"))
+	b.wantConflicts(b.mergeWith(ours), "g/a/zarr.json")
+	b.wantVersion(b.writeToBranch(put("g/a/zarr.json")), 0)
+	b.wantVersion(b.mergeWith(ours), 3)
+	b.wantCode(b.locate("", "g/a/c/0/1").Error, "")
+}
+
+func TestOursReplacesAnArrayWhoseFolderWasDeleted(t *testing.T) {
+	b := newRig(t).withArrays(removing("g/a/"), put("g/a/zarr.json"), put("g/a/c/1/0"))
 	b.wantVersion(b.commit(put("g/a/zarr.json"), del("g/a/c/0/0"), put("g/a/c/0/1")), 2)
 	b.wantVersion(b.mergeWith(ours), 3)
-	for path, want := range map[string]string{"g/a/c/0/0": "", "g/a/c/1/0": "", "g/a/c/0/1": errs.NotFound} {
+	for path, want := range map[string]string{"g/a/c/0/0": errs.NotFound, "g/a/c/1/0": "", "g/a/c/0/1": errs.NotFound} {
 		b.wantCode(b.locate("", path).Error, want)
 	}
 }

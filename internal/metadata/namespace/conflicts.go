@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -60,8 +61,8 @@ func addConflict(l *pb.StagedCommit, path string) {
 }
 
 // hasLost reports whether a commit has conflicts, and no reason to look for more.
-func (s step) hasLost(l *pb.StagedCommit, t *pb.Transaction) bool {
-	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || len(l.Mend) > 0 && !s.maySettle(l, t) || t.Kind == pb.Transaction_KIND_SPILL
+func hasLost(l *pb.StagedCommit, t *pb.Transaction) bool {
+	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || len(l.Mend) > 0 || t.Kind == pb.Transaction_KIND_SPILL
 	return len(l.Conflicts) > 0 && enough
 }
 
@@ -74,8 +75,8 @@ func (s step) lose(lease *pb.Lease, l *pb.StagedCommit) *pb.Result {
 	what := "another commit came first"
 	if t.Kind == pb.Transaction_KIND_SPILL {
 		what = "a condition failed"
-	} else if s.heedsArrays(t) && t.OnConflict != "" && slices.ContainsFunc(l.Conflicts, isMetadata) {
-		what = "the metadata of a Zarr array that it writes to has changed, and to choose a side could put values in the wrong cells"
+	} else if s.heedsArrays(t) && slices.ContainsFunc(l.Conflicts, names.IsZarrMetadata) {
+		what = "another commit came first in a Zarr array whose metadata one of the two has changed, so values could land in the wrong cells"
 	} else if t.OnConflict == ours {
 		what = `a condition no longer holds, and "ours" does not override it`
 	} else if t.OnConflict == theirs {

@@ -203,7 +203,7 @@ func (p *referencePage) addIntents(lease, writtenSince uint64, prefix string, ex
 	}
 }
 
-// addOverridden finds what contest would make implied intents of. Only a restore, or the claim on an array, leaves files of its base under a claim.
+// addOverridden finds what contest would make implied intents of. Only a restore leaves files of its base under a claim.
 func (p *referencePage) addOverridden(head tree, lease *pb.Lease) {
 	if !lease.Transaction.GetRestores() {
 		return

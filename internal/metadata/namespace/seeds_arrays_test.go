@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // These histories have the metadata of Zarr arrays among their paths.
@@ -17,7 +19,7 @@ func TestSeededHistoriesKeepChunksWithTheirMetadata(t *testing.T) {
 			s.paths = append(s.paths, s.drawFolder()+oneOf(s, "zarr.json", "zarr.json", ".zarray"))
 		}
 	})
-	for _, rare := range []string{"conflict by an array", "array claimed"} {
+	for _, rare := range []string{"conflict by an array", "array guarded", "conflict by a guard"} {
 		if reached[rare] == 0 && !t.Failed() && *seedCount >= seedsToReachAll {
 			t.Errorf("no seed reached %q", rare)
 		}
@@ -46,40 +48,64 @@ func (m *model) restsOn(t *modelTxn, written string, changed map[string]uint64) 
 	}
 }
 
-// withArrays returns the transaction as its commit takes it: with the folder claimed of each array whose metadata and chunks it
-// has written. It also returns the metadata that has changed above what it wrote, unless "ours" takes the whole folder.
-func (m *model) withArrays(t *modelTxn, how string, changed map[string]uint64) (claiming *modelTxn, lost []string) {
-	claiming = new(*t)
-	claiming.claims = slices.Clone(t.claims)
+// guardsOf returns the metadata of each array that the transaction may have replaced. Among its claims, those that are no folder are such.
+func (m *model) guardsOf(t *modelTxn, how string, changed map[string]uint64) []string {
+	guards := slices.DeleteFunc(slices.Clone(t.claims), func(claim string) bool { return !describesArray(claim) || isFolder(claim) })
+	for p, own := range t.edits {
+		if !describesArray(p) || t.since[p] != 0 || m.history[m.newest()].files[p] == nil && changed[p] == 0 {
+			continue
+		}
+		restsOnIt := func(written string) bool { return slices.Contains(m.restsOn(t, written, changed), p) }
+		if whole := t.hasClaimed(folderWith(p)); whole && own.file != nil && how == theirs || !whole && slices.ContainsFunc(keysOf(t.edits), restsOnIt) {
+			guards = append(guards, p)
+		}
+	}
+	return guards
+}
+
+// lostArrays returns the metadata that has changed above what the transaction wrote, unless "ours" takes the whole folder,
+// and that of the arrays which it may have replaced, if another commit's change there would outlast its own.
+func (m *model) lostArrays(t *modelTxn, how string, changed map[string]uint64) (lost []string) {
 	for written := range t.edits {
 		for _, p := range m.restsOn(t, written, changed) {
-			if _, wrote := t.edits[p]; wrote && t.since[p] == 0 && (m.history[m.newest()].files[p] != nil || changed[p] > 0) {
-				claiming.claims = append(claiming.claims, folderWith(p))
-			}
-			if changed[p] > t.since[p] {
+			if changed[p] > t.since[p] && (how != ours || !t.hasClaimed(folderWith(p))) {
 				lost = append(lost, p)
 			}
 		}
 	}
-	return claiming, slices.DeleteFunc(lost, func(p string) bool { return how == ours && claiming.hasClaimed(p) })
+	for _, p := range m.guardsOf(t, how, changed) {
+		for other := range changed {
+			_, written := t.edits[other]
+			outlasts := changed[other] > t.since[other] && (how == theirs || !written && !t.hasClaimed(other))
+			if outlasts && other != p && covers(folderWith(p), other) && !t.answered(p) {
+				lost = append(lost, p)
+			}
+		}
+	}
+	return lost
 }
+
+// answered reports whether a path was written again after a conflict had listed it.
+func (t *modelTxn) answered(p string) bool { return t.since[p] != 0 }
 
 // noteRemovedArrays comes before a long transaction's write.
-func (s *sim) noteRemovedArrays(t *modelTxn, written edits) {
+func (s *sim) noteRemovedArrays(t *modelTxn, changes []*pb.Change, written edits) {
 	for p, e := range written {
-		if !t.isSpill() && describesArray(p) && e.file == nil && s.seenBy(t)[p] != nil {
-			t.claims = append(t.claims, folderWith(p))
+		withFolder := func(c *pb.Change) bool {
+			from := c.Change.GetCopy()
+			return c.Change.Recursive && (from == nil && covers(c.Change.Path, p) || from.GetMove() && covers(from.From, p))
+		}
+		if !t.isSpill() && describesArray(p) && e.file == nil && s.seenBy(t)[p] != nil && !t.hasClaimed(folderWith(p)) && !slices.ContainsFunc(changes, withFolder) {
+			t.claims = append(t.claims, p)
 		}
 	}
 }
 
-// observeArrays learns which claims an attempt to commit has got as far as making. They outlast it.
+// observeArrays learns which guards an attempt to commit has got as far as making. They outlast it.
 func (s *sim) observeArrays(t *modelTxn) {
 	for p := range t.edits {
-		if !t.isSpill() && describesArray(p) && !t.hasClaimed(p) && marked(&s.batch.Reader, numberTextKey(tableClaims, t.lease, folderWith(p))) {
-			t.claims, s.reached["array claimed"] = append(t.claims, folderWith(p)), true
+		if !t.isSpill() && describesArray(p) && !slices.Contains(t.claims, p) && marked(&s.batch.Reader, numberTextKey(tableClaims, t.lease, p)) {
+			t.claims, s.reached["array guarded"] = append(t.claims, p), true
 		}
 	}
 }
-
-func (t *modelTxn) wroteMetadata() bool { return slices.ContainsFunc(keysOf(t.edits), describesArray) }

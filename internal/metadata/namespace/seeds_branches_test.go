@@ -38,7 +38,6 @@ func (m *model) overtaken(t *modelTxn) bool {
 
 func (m *model) resolve(t *modelTxn, how string) resolution {
 	r, changed := resolution{edits: maps.Clone(t.edits)}, m.lastChanges(t.base)
-	t, arrays := m.withArrays(t, how, changed)
 	for _, path := range keysOf(changed) {
 		if _, written := t.edits[path]; changed[path] <= t.since[path] || !written && !t.hasClaimed(path) {
 			continue
@@ -52,7 +51,7 @@ func (m *model) resolve(t *modelTxn, how string) resolution {
 			r.lost = append(r.lost, path)
 		}
 	}
-	r.lost = slices.Compact(slices.Sorted(slices.Values(append(r.lost, arrays...))))
+	r.lost = slices.Compact(slices.Sorted(slices.Values(append(r.lost, m.lostArrays(t, how, changed)...))))
 	return r
 }
 
@@ -70,6 +69,7 @@ func (s *sim) judgeConflict(t *modelTxn, want resolution, got *errs.Error) {
 		_, written := t.edits[path]
 		s.reachIf(!written && !describesArray(path), "conflict by claim")
 		s.reachIf(!written && !t.hasClaimed(path) && describesArray(path), "conflict by an array")
+		s.reachIf(written && changed[path] == 0, "conflict by a guard")
 		s.reachIf(written && changed[path] <= s.oldest && base[path] == nil && head[path] == nil, "conflict by expired deletion")
 		s.reachIf(len(want.lost) < len(want.contested) && t.conditional[path], "condition outlasts ours")
 	}

@@ -344,7 +344,7 @@ func (s *sim) wouldPutBack(t *modelTxn, onConflict string) files {
 
 // mayAwaitStores reports whether a small transaction may wait for the stores: for their word on itself, or a spill for that on another which holds it up.
 func (s *sim) mayAwaitStores(t *modelTxn, commit *pb.CommitTransaction) bool {
-	return commit.Unread || commit.AskAgain && commit.OnConflict == ours && (slices.ContainsFunc(t.changes, restores) || t.wroteMetadata()) ||
+	return commit.Unread || commit.AskAgain && commit.OnConflict == ours && slices.ContainsFunc(t.changes, restores) ||
 		s.newer != nil && t.isSpill() && s.machine.header.StagedCommit.GetHoldingIndex() != 0 && s.mayHoldUp(t.edits)
 }
 

@@ -153,7 +153,7 @@ func mayBeJob(changes []*pb.Change) bool {
 
 func (s *sim) noteWrite(t *modelTxn, commit *pb.Commit, p planner) {
 	s.noteRewrites(t, commit.Changes, p.edits)
-	s.noteRemovedArrays(t, p.edits)
+	s.noteRemovedArrays(t, commit.Changes, p.edits)
 	maps.Copy(t.edits, p.edits)
 	maps.Copy(t.faults, p.faults)
 	t.changes = append(t.changes, commit.Changes...)

@@ -320,8 +320,8 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 			}
 			intent.Written = s.index
 			rewrite(t, path, old, intent, e)
-			if e.before != nil && e.after == nil && isMetadata(path) && s.heedsArrays(t) && !s.claimed(lease.Id, path) {
-				s.claimArray(lease, path)
+			if e.before != nil && e.after == nil && names.IsZarrMetadata(path) && s.heedsArrays(t) && !s.claimed(lease.Id, folderOf(path)) {
+				s.guardArray(lease, path)
 			}
 		case old.GetFile() != nil && e.after != nil:
 			return errWrittenTwice(path)

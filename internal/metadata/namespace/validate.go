@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -129,23 +130,30 @@ func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
 // checkClaim looks under a claimed folder for a file that has come, changed or gone since the base. One that
 // has gone may have no intent to guard it, since a restore leaves alone what is already as it should be.
 func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
-	t := lease.Transaction
+	t, under := lease.Transaction, l.Claim
+	guard := s.heedsArrays(t) && names.IsZarrMetadata(l.Claim)
+	if guard {
+		under = folderOf(l.Claim)
+	}
 	look := func(path string, then, now *pb.File) {
 		switch {
 		case then.GetBirth() == now.GetBirth() && (now != nil || !s.changedSince(t.Base, path)):
 		case t.Kind == pb.Transaction_KIND_SPILL:
 			markStale(l, path)
+		case guard:
+			_, changed := s.head().lastChange(path)
+			s.checkGuard(l, lease, l.Claim, path, changed)
 		case s.intentAt(lease.Id, path) == nil:
 			tally(l, 1, s.contest(l, lease, path, nil), now)
 		}
 	}
 	from, atBase := l.From, treeAt(s.rows, s.header, t.Base)
-	if l.From = ""; !isFolder(l.Claim) {
+	if l.From = ""; !isFolder(under) {
 		look(l.Claim, atBase.file(l.Claim), s.head().file(l.Claim))
 		return true
 	}
 	atBase.withTombstones = t.Base < s.header.Oldest
-	walkBoth(atBase, s.head(), l.Claim, from, func(path string, then, now *pb.File) bool {
+	walkBoth(atBase, s.head(), under, from, func(path string, then, now *pb.File) bool {
 		if look(path, then, now); path != from && (b.spent() || len(l.Stale) >= staleAtOnce) {
 			l.From = path
 		}
@@ -175,11 +183,14 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 	if l.Version != 0 || before == nil && after == nil {
 		return
 	}
-	if isMetadata(path) {
+	if names.IsZarrMetadata(path) {
 		s.meetArray(l, path)
 		l = s.header.StagedCommit
 	}
 	lease, passed, read := s.leases.open[l.Lease], checked(l, path), s.claimed(l.Lease, path)
+	if l.IntentsChecked && s.heedsArrays(lease.Transaction) {
+		s.meetGuards(l, lease, path)
+	}
 	if passed {
 		tally(l, -1, intent, before)
 	}
