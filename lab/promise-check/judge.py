@@ -7,10 +7,11 @@ import signal
 from model import NEVER, SPACES, TXN_LIFE, Model, expected
 from wire import DOUBT, NO_ANSWER, REFUSALS, is_pending
 
-PROMISES = [f"P{n}" for n in range(1, 127)]
+PROMISES = [f"P{n}" for n in range(1, 140)]
 REFUSE_WITHIN, ANSWER_WITHIN, MEMORY = 20, 75, 1536 << 20
 OLD_DISK_BREACHES = {"P1", "P12", "P13", "P15", "P33"}
 POWER_BREACHES = {"P1", "P2", "P3", "P6", "P13", "P16"}
+LEAVE_DEAD = ("power_cut_leaves_dead", "restart_beside_dead", "restart_without_zone")
 # Checks that stand for a later, narrower promise too.
 SHOWS_TOO = {
     "a commit names no bytes that have rotted": "P104",
@@ -24,7 +25,7 @@ REVOKED_WITHIN = 10
 # Under these every gateway that runs can reach the root, but for an election.
 CONNECTED = {"kill_one", "drain", "destroy", "flip_bits", "hot", "stalled_uploads"}
 RESTARTED_ALONE = "a snapshot reads at the one replica that is left, though that has restarted"
-# Open bugs of the README by their exact symptoms, each with its name and the fault that must show it. They excuse nothing else.
+# Known issues by their exact symptoms, each with its name and the fault that must show it. They excuse nothing else.
 KNOWN_BUGS = {
     ("P37", RESTARTED_ALONE): ("restarted-in-an-outage", "restarted_in_an_outage"),
 }
@@ -36,7 +37,8 @@ class Verdict:
     def __init__(self, rec):
         self.rec, self.checked, self.breaches = rec, collections.Counter(), collections.defaultdict(list)
         self.kinds, self.old_disks = set(), [f for f in rec["faults"] if f.get("lost")]
-        self.power_losses = [f for f in rec["faults"] if f["kind"] in ("power_loss", "torn_writes")]
+        self.deaths = [f for f in rec["faults"] if f["kind"].startswith(LEAVE_DEAD)]
+        self.power_losses = [f for f in rec["faults"] if f["kind"] in ("power_loss", "torn_writes") or f["kind"].startswith("power_cut")]
 
     def fault_at(self, t):
         return next((f for f in reversed(self.rec["faults"]) if f["t0"] <= t), {})
@@ -49,6 +51,8 @@ class Verdict:
             promises |= {"P11", "P94"}
         if promise in POWER_BREACHES and any(f["t0"] - 5 <= t <= f.get("healed", NEVER) for f in self.power_losses):
             promises.add("P4")
+        if promise in OLD_DISK_BREACHES | POWER_BREACHES and any(f["t0"] <= t <= f.get("healed", NEVER) for f in self.deaths):
+            promises.add("P127")
         self.checked.update(promises)
         if not holds:
             fault = self.fault_at(t)
@@ -88,7 +92,7 @@ def judge_cluster(rec, check):
     for seen in rec["observed"]:
         check(seen["promise"], seen["got"] in seen["allowed"], seen["what"], seen["t0"], seen["got"], seen["detail"])
     for probe in rec["probes"]:
-        check(probe["promise"], probe["ok"] or stalled(rec, probe["t0"], probe["t1"]), "a gateway serves a namespace within 30 s", probe["t0"], probe)
+        check(probe["promise"], probe["ok"] or stalled(rec, probe["t0"], probe["t1"]), "a gateway serves a namespace in the promised time", probe["t0"], probe)
     for outage in [o for o in rec["outages"] if not stalled(rec, o["t0"], o["t1"])]:
         for code, took in outage["probes"]:
             check("P34", code in REFUSALS | {"unknown", "ok"} and took <= REFUSE_WITHIN, "a refusal is explicit and timely", outage["t0"], code, took)

@@ -15,11 +15,11 @@ from concurrent.futures import ThreadPoolExecutor
 import cluster
 import wire
 from cluster import together, tries
+from deaths import DeathFault
 from doors import CommandJob, Locksmith, PythonJob, Tuner
 from faults import HEAL_WITHIN
 from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Pedant, Visitor
 from load import Client, Job, Phoenix
-from machines import MachineFault
 from model import BUSY, FOLDERS, MIB, NEVER, SPACES, expected
 from s3 import S3Job
 from wire import NO_ANSWER, now
@@ -168,10 +168,10 @@ class Run:
                 share = int(info["staged_bytes"]) / int(info["settings"]["max_staged_bytes"])
                 self.rec["peaks"]["staged_share"] = max(self.rec["peaks"]["staged_share"], share)
 
-    def probe(self, promise, node, ns, succeeds):
+    def probe(self, promise, node, ns, succeeds, within=GO_ON_WITHIN):
         """Tries something at one gateway until it succeeds, or the promised time is over."""
         client, t0 = Job(self, ns, node, 15), now()
-        ok = any(succeeds(client) for _ in tries(GO_ON_WITHIN))
+        ok = any(succeeds(client) for _ in tries(within))
         last = None if ok else next((c for c in reversed(self.rec["reads"] + [t for w in self.rec["writes"][-2000:] for t in w["tries"]])
                                      if (c["ns"], c["node"]) == (ns, node.name) and c["code"] not in ("ok", "denied") and c["t0"] > t0), None)
         self.rec["probes"].append({"promise": promise, "ns": ns, "node": node.name, "t0": t0, "t1": now(), "ok": ok, "last": last})
@@ -194,7 +194,7 @@ class Run:
         reader, size = Client(self, ns), 5 if ns == "stripe" else 3
         any(len((info := reader.insist("GetNamespace"))["replicas"]) == size and info["leader"] in info["replicas"] for _ in tries(30))
         followers = [self.nodes[name] for name in info["replicas"] if name != info["leader"]]
-        fault, self.cut_packets = MachineFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
+        fault, self.cut_packets = DeathFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
         self.rec["faults"].append(entry := {"kind": kind, "ns": ns, "group": f"{fault.group}", "t0": now(), "clock": time.strftime("%T"), "t1": NEVER})
         try:
             detail = getattr(fault, kind)()
