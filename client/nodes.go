@@ -102,28 +102,36 @@ func (c *Client) GetDrain(ctx context.Context, name string) (Drain, error) {
 	}, nil
 }
 
-// RemoveOptions are the options of RemoveNode.
+// RemoveOptions are the options of RemoveNode and RemoveNodes.
 type RemoveOptions struct {
 	// Force removes a node that is down even though packs or majorities depend on it.
 	// Groups and repair then go on without it; no gain was measured. It is off because that can give up a pack's last copy
-	// (journal 35 and bug-11). Turn it on only when the node's disk is gone for good, as when two dead nodes each keep the
-	// other from being removed.
+	// (journal 35 and bug-11). Turn it on only when the node's disk is gone for good.
 	Force bool
 }
 
 // RemoveNode says that a node, which must be drained or down, is gone for good. The notes say what Force overruled.
 func (c *Client) RemoveNode(ctx context.Context, name string, options RemoveOptions) (notes []string, err error) {
+	return c.RemoveNodes(ctx, []string{name}, options)
+}
+
+// RemoveNodes is RemoveNode for several, which are judged together: if one is refused, none is removed.
+func (c *Client) RemoveNodes(ctx context.Context, names []string, options RemoveOptions) (notes []string, err error) {
 	// Naming the incarnation keeps a retry from removing a new disk that has taken the name meanwhile.
 	nodes, err := c.ListNodes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name })
-	if i < 0 {
-		return nil, errs.New(NotFound, "there is no node %q; see `varve node ls`", name)
+	request := &varvepb.RemoveNodeRequest{Force: options.Force}
+	for _, name := range names {
+		i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name })
+		if i < 0 {
+			return nil, errs.New(NotFound, "there is no node %q; see `varve node ls`", name)
+		}
+		request.Nodes = append(request.Nodes, &varvepb.NodeToRemove{Name: name, Incarnation: nodes[i].Incarnation})
 	}
 	var out varvepb.RemoveNodeResponse
-	err = c.order(ctx, "RemoveNode", &varvepb.RemoveNodeRequest{Name: name, Incarnation: nodes[i].Incarnation, Force: options.Force}, &out)
+	err = c.order(ctx, "RemoveNode", request, &out)
 	return orEmpty(out.Notes), err
 }
 

@@ -104,24 +104,26 @@ func (a *app) awaitDrain(ctx context.Context, c *client.Client, name string) (cl
 
 func (a *app) removeNodeCommand() *cobra.Command {
 	var options client.RemoveOptions
-	command := a.writing("rm NAME", "Remove a node that is drained or down, for good", 1,
+	command := a.writing("rm NAME...", "Remove nodes that are drained or down, for good", 1,
 		func(ctx context.Context, c *client.Client, args []string) error {
-			notes, err := c.RemoveNode(ctx, args[0], options)
+			notes, err := c.RemoveNodes(ctx, args, options)
 			if err != nil {
 				return err
 			}
-			return a.print(map[string]any{"removed": args[0], "notes": notes}, func(p page) {
-				p.line("removed %s", args[0])
+			removed := strings.Join(args, " ")
+			return a.print(map[string]any{"removed": removed, "notes": notes}, func(p page) {
+				p.line("removed %s", removed)
 				for _, note := range notes {
 					p.line("note: %s", note)
 				}
 			})
 		})
+	command.Args = cobra.MinimumNArgs(1)
 	command.Long = `Say that a node is gone for good. Its disk never serves again, and groups that wait for it go on. Its name can
-join again with an empty directory. A node that is running must be drained first. One that is back on a new disk needs no command.`
+join again with an empty directory. A node that is running must be drained first. One that is back on a new disk needs no command.
+Several nodes are judged together, and all go or none does. Name all that a group waits for in one command.`
 	// This lets groups and repair go on without a dead node; no gain was measured. It is off because that can give up a
-	// pack's last copy (journal 35 and bug-11). Turn it on only when the node's disk is gone for good, as when two dead
-	// nodes each keep the other from being removed.
+	// pack's last copy (journal 35 and bug-11). Turn it on only when the node's disk is gone for good.
 	command.Flags().BoolVar(&options.Force, "force", false, "remove a node that is down even though packs or majorities depend on it")
 	return command
 }

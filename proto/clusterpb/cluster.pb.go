@@ -1819,7 +1819,9 @@ type RemoveNode struct {
 	Incarnation uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	SeenEpoch   uint64                 `protobuf:"varint,3,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	// Even if a group then has no majority for good.
-	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	// These go with it, or none goes. Only their first three fields count.
+	Others        []*RemoveNode `protobuf:"bytes,5,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1880,6 +1882,13 @@ func (x *RemoveNode) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RemoveNode) GetOthers() []*RemoveNode {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 // ChangeReplicas changes the replica sets of many groups in one epoch. A change that is refused is passed over.
@@ -2605,14 +2614,15 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"_meta_fullB\x10\n" +
 	"\x0e_setting_asideB\b\n" +
-	"\x06_cores\"s\n" +
+	"\x06_cores\"\xa6\x01\n" +
 	"\n" +
 	"RemoveNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\"s\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\x121\n" +
+	"\x06others\x18\x05 \x03(\v2\x19.varve.cluster.RemoveNodeR\x06others\"s\n" +
 	"\x0eChangeReplicas\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.varve.cluster.ReplicaChangeR\achanges\x12)\n" +
 	"\x05homes\x18\x02 \x03(\v2\x13.varve.cluster.HomeR\x05homes\"\xec\x01\n" +
@@ -2745,18 +2755,19 @@ var file_clusterpb_cluster_proto_depIdxs = []int32{
 	13, // 19: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
 	22, // 20: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
 	2,  // 21: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	20, // 22: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	3,  // 23: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 24: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	26, // 25: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	10, // 26: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	28, // 27: varve.cluster.Result.error:type_name -> varve.v1.Error
-	6,  // 28: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 22: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	20, // 23: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	3,  // 24: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 25: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	26, // 26: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	10, // 27: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	28, // 28: varve.cluster.Result.error:type_name -> varve.v1.Error
+	6,  // 29: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }

@@ -2457,7 +2457,9 @@ type RemoveNodeRequest struct {
 	// If set, only this incarnation is removed, and it is no error that it already has been.
 	Incarnation uint32 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Remove a node that is down even though packs or majorities depend on it.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// Several nodes, in place of `name` or beside it. If one of them is refused, none is removed.
+	Nodes         []*NodeToRemove `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2513,6 +2515,66 @@ func (x *RemoveNodeRequest) GetForce() bool {
 	return false
 }
 
+func (x *RemoveNodeRequest) GetNodes() []*NodeToRemove {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// NodeToRemove has the fields of those names in RemoveNodeRequest.
+type NodeToRemove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Incarnation   uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeToRemove) Reset() {
+	*x = NodeToRemove{}
+	mi := &file_varvepb_varve_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeToRemove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeToRemove) ProtoMessage() {}
+
+func (x *NodeToRemove) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeToRemove.ProtoReflect.Descriptor instead.
+func (*NodeToRemove) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *NodeToRemove) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeToRemove) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type RemoveNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What `force` overruled, and what could not be checked.
@@ -2523,7 +2585,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2597,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[35]
+	mi := &file_varvepb_varve_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2610,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{35}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveNodeResponse) GetNotes() []string {
@@ -2567,7 +2629,7 @@ type OkToStopRequest struct {
 
 func (x *OkToStopRequest) Reset() {
 	*x = OkToStopRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2641,7 @@ func (x *OkToStopRequest) String() string {
 func (*OkToStopRequest) ProtoMessage() {}
 
 func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[36]
+	mi := &file_varvepb_varve_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2654,7 @@ func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopRequest.ProtoReflect.Descriptor instead.
 func (*OkToStopRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{36}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OkToStopRequest) GetNames() []string {
@@ -2613,7 +2675,7 @@ type OkToStopResponse struct {
 
 func (x *OkToStopResponse) Reset() {
 	*x = OkToStopResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2687,7 @@ func (x *OkToStopResponse) String() string {
 func (*OkToStopResponse) ProtoMessage() {}
 
 func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2700,7 @@ func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopResponse.ProtoReflect.Descriptor instead.
 func (*OkToStopResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OkToStopResponse) GetOk() bool {
@@ -2666,7 +2728,7 @@ type Scheme struct {
 
 func (x *Scheme) Reset() {
 	*x = Scheme{}
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2740,7 @@ func (x *Scheme) String() string {
 func (*Scheme) ProtoMessage() {}
 
 func (x *Scheme) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2753,7 @@ func (x *Scheme) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scheme.ProtoReflect.Descriptor instead.
 func (*Scheme) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Scheme) GetData() uint32 {
@@ -2731,7 +2793,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2805,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2818,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Settings) GetProtection() string {
@@ -2853,7 +2915,7 @@ type Namespace struct {
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2927,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2940,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Namespace) GetName() string {
@@ -3037,7 +3099,7 @@ type CreateNamespaceRequest struct {
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3111,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3124,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -3109,7 +3171,7 @@ type GetNamespaceRequest struct {
 
 func (x *GetNamespaceRequest) Reset() {
 	*x = GetNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3183,7 @@ func (x *GetNamespaceRequest) String() string {
 func (*GetNamespaceRequest) ProtoMessage() {}
 
 func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3196,7 @@ func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*GetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetNamespaceRequest) GetName() string {
@@ -3152,7 +3214,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3226,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3239,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
 }
 
 type ListNamespacesResponse struct {
@@ -3190,7 +3252,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3264,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3277,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -3238,7 +3300,7 @@ type UpdateNamespaceRequest struct {
 
 func (x *UpdateNamespaceRequest) Reset() {
 	*x = UpdateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3312,7 @@ func (x *UpdateNamespaceRequest) String() string {
 func (*UpdateNamespaceRequest) ProtoMessage() {}
 
 func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3325,7 @@ func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UpdateNamespaceRequest) GetName() string {
@@ -3309,7 +3371,7 @@ type DeleteNamespaceRequest struct {
 
 func (x *DeleteNamespaceRequest) Reset() {
 	*x = DeleteNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3383,7 @@ func (x *DeleteNamespaceRequest) String() string {
 func (*DeleteNamespaceRequest) ProtoMessage() {}
 
 func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3396,7 @@ func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeleteNamespaceRequest) GetName() string {
@@ -3373,7 +3435,7 @@ type DeleteNamespaceResponse struct {
 
 func (x *DeleteNamespaceResponse) Reset() {
 	*x = DeleteNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3447,7 @@ func (x *DeleteNamespaceResponse) String() string {
 func (*DeleteNamespaceResponse) ProtoMessage() {}
 
 func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3460,7 @@ func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
 }
 
 // Change is one part of a commit. The order of changes does not matter: sources are read as they were
@@ -3429,7 +3491,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3503,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3516,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Change) GetPath() string {
@@ -3574,7 +3636,7 @@ type Seen struct {
 
 func (x *Seen) Reset() {
 	*x = Seen{}
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3648,7 @@ func (x *Seen) String() string {
 func (*Seen) ProtoMessage() {}
 
 func (x *Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3661,7 @@ func (x *Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seen.ProtoReflect.Descriptor instead.
 func (*Seen) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Seen) GetVersion() uint64 {
@@ -3632,7 +3694,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3706,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3719,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Put) GetContentType() string {
@@ -3705,7 +3767,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3779,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3792,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Delete) GetMissingOk() bool {
@@ -3753,7 +3815,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3827,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3840,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Copy) GetFrom() string {
@@ -3820,7 +3882,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3894,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3907,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Restore) GetFromRef() string {
@@ -3877,7 +3939,7 @@ type CommitOptions struct {
 
 func (x *CommitOptions) Reset() {
 	*x = CommitOptions{}
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3951,7 @@ func (x *CommitOptions) String() string {
 func (*CommitOptions) ProtoMessage() {}
 
 func (x *CommitOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3964,7 @@ func (x *CommitOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOptions.ProtoReflect.Descriptor instead.
 func (*CommitOptions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CommitOptions) GetRequestId() *RequestId {
@@ -3977,7 +4039,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4051,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4064,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CommitRequest) GetNamespace() string {
@@ -4064,7 +4126,7 @@ type PublishPart struct {
 
 func (x *PublishPart) Reset() {
 	*x = PublishPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4138,7 @@ func (x *PublishPart) String() string {
 func (*PublishPart) ProtoMessage() {}
 
 func (x *PublishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4151,7 @@ func (x *PublishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishPart.ProtoReflect.Descriptor instead.
 func (*PublishPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PublishPart) GetPart() isPublishPart_Part {
@@ -4191,7 +4253,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4265,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4278,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SettleRequest) GetNamespace() string {
@@ -4244,7 +4306,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4256,7 +4318,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4331,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StatRequest) GetNamespace() string {
@@ -4305,7 +4367,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4379,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4392,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *StatResponse) GetFile() *File {
@@ -4381,7 +4443,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4393,7 +4455,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4406,7 +4468,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *File) GetPath() string {
@@ -4494,7 +4556,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4568,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4581,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Block) GetSha256() string {
@@ -4573,7 +4635,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4647,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4660,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListRequest) GetNamespace() string {
@@ -4682,7 +4744,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4756,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4769,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -4757,7 +4819,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4769,7 +4831,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4782,7 +4844,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -4824,7 +4886,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4836,7 +4898,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4911,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -4884,7 +4946,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4896,7 +4958,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4909,7 +4971,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -4936,7 +4998,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +5010,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +5023,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4991,7 +5053,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +5065,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +5078,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Snapshot) GetName() string {
@@ -5064,7 +5126,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5138,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5151,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -5139,7 +5201,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5151,7 +5213,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5164,7 +5226,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -5201,7 +5263,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5213,7 +5275,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5226,7 +5288,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -5302,7 +5364,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5376,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5389,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -5385,7 +5447,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5397,7 +5459,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5410,7 +5472,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -5456,7 +5518,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5468,7 +5530,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5481,7 +5543,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Difference) GetPath() string {
@@ -5532,7 +5594,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5544,7 +5606,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5557,7 +5619,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -5591,7 +5653,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5603,7 +5665,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5616,7 +5678,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -5646,7 +5708,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5658,7 +5720,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5671,7 +5733,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -5747,7 +5809,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5759,7 +5821,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5772,7 +5834,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -5824,7 +5886,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5836,7 +5898,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5849,7 +5911,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -5888,7 +5950,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5900,7 +5962,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5913,7 +5975,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 type ListTransactionsRequest struct {
@@ -5927,7 +5989,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5939,7 +6001,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5952,7 +6014,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -5979,7 +6041,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5991,7 +6053,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6004,7 +6066,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -6036,7 +6098,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6048,7 +6110,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6061,7 +6123,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Transaction) GetRef() string {
@@ -6143,7 +6205,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6155,7 +6217,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6168,7 +6230,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -6204,7 +6266,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6216,7 +6278,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6229,7 +6291,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -6536,11 +6598,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05packs\x18\x03 \x01(\x04R\x05packs\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x1c\n" +
 	"\tuncounted\x18\x05 \x03(\tR\tuncounted\x12\x14\n" +
-	"\x05stuck\x18\x06 \x03(\tR\x05stuck\"_\n" +
+	"\x05stuck\x18\x06 \x03(\tR\x05stuck\"\x8d\x01\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"*\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12,\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x16.varve.v1.NodeToRemoveR\x05nodes\"D\n" +
+	"\fNodeToRemove\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"*\n" +
 	"\x12RemoveNodeResponse\x12\x14\n" +
 	"\x05notes\x18\x01 \x03(\tR\x05notes\"'\n" +
 	"\x0fOkToStopRequest\x12\x14\n" +
@@ -6930,7 +6996,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -6968,69 +7034,70 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*GetDrainRequest)(nil),          // 33: varve.v1.GetDrainRequest
 	(*Drain)(nil),                    // 34: varve.v1.Drain
 	(*RemoveNodeRequest)(nil),        // 35: varve.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 36: varve.v1.RemoveNodeResponse
-	(*OkToStopRequest)(nil),          // 37: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),         // 38: varve.v1.OkToStopResponse
-	(*Scheme)(nil),                   // 39: varve.v1.Scheme
-	(*Settings)(nil),                 // 40: varve.v1.Settings
-	(*Namespace)(nil),                // 41: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),   // 42: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),      // 43: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),    // 44: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),   // 45: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),   // 46: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),   // 47: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),  // 48: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                   // 49: varve.v1.Change
-	(*Seen)(nil),                     // 50: varve.v1.Seen
-	(*Put)(nil),                      // 51: varve.v1.Put
-	(*Delete)(nil),                   // 52: varve.v1.Delete
-	(*Copy)(nil),                     // 53: varve.v1.Copy
-	(*Restore)(nil),                  // 54: varve.v1.Restore
-	(*CommitOptions)(nil),            // 55: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 56: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 57: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 58: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 59: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 60: varve.v1.StatResponse
-	(*File)(nil),                     // 61: varve.v1.File
-	(*Block)(nil),                    // 62: varve.v1.Block
-	(*ListRequest)(nil),              // 63: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 64: varve.v1.ListResponse
-	(*CreateSnapshotRequest)(nil),    // 65: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 66: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 67: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 68: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 69: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 70: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 71: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 72: varve.v1.LogEntry
-	(*DiffRequest)(nil),              // 73: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 74: varve.v1.DiffResponse
-	(*Difference)(nil),               // 75: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 76: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 77: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 78: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 79: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 80: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 81: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 82: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 83: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 84: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 85: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 86: varve.v1.AuditResponse
-	nil,                              // 87: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 88: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 89: varve.v1.Put.MetadataEntry
-	nil,                              // 90: varve.v1.Put.S3HeadersEntry
-	nil,                              // 91: varve.v1.File.MetadataEntry
-	nil,                              // 92: varve.v1.File.S3HeadersEntry
+	(*NodeToRemove)(nil),             // 36: varve.v1.NodeToRemove
+	(*RemoveNodeResponse)(nil),       // 37: varve.v1.RemoveNodeResponse
+	(*OkToStopRequest)(nil),          // 38: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),         // 39: varve.v1.OkToStopResponse
+	(*Scheme)(nil),                   // 40: varve.v1.Scheme
+	(*Settings)(nil),                 // 41: varve.v1.Settings
+	(*Namespace)(nil),                // 42: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),   // 43: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),      // 44: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),    // 45: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),   // 46: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),   // 47: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),   // 48: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),  // 49: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                   // 50: varve.v1.Change
+	(*Seen)(nil),                     // 51: varve.v1.Seen
+	(*Put)(nil),                      // 52: varve.v1.Put
+	(*Delete)(nil),                   // 53: varve.v1.Delete
+	(*Copy)(nil),                     // 54: varve.v1.Copy
+	(*Restore)(nil),                  // 55: varve.v1.Restore
+	(*CommitOptions)(nil),            // 56: varve.v1.CommitOptions
+	(*CommitRequest)(nil),            // 57: varve.v1.CommitRequest
+	(*PublishPart)(nil),              // 58: varve.v1.PublishPart
+	(*SettleRequest)(nil),            // 59: varve.v1.SettleRequest
+	(*StatRequest)(nil),              // 60: varve.v1.StatRequest
+	(*StatResponse)(nil),             // 61: varve.v1.StatResponse
+	(*File)(nil),                     // 62: varve.v1.File
+	(*Block)(nil),                    // 63: varve.v1.Block
+	(*ListRequest)(nil),              // 64: varve.v1.ListRequest
+	(*ListResponse)(nil),             // 65: varve.v1.ListResponse
+	(*CreateSnapshotRequest)(nil),    // 66: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 67: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 68: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 69: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 70: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 71: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 72: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 73: varve.v1.LogEntry
+	(*DiffRequest)(nil),              // 74: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 75: varve.v1.DiffResponse
+	(*Difference)(nil),               // 76: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 77: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 78: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 79: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 80: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 81: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 82: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 83: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 84: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 85: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 86: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 87: varve.v1.AuditResponse
+	nil,                              // 88: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 89: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 90: varve.v1.Put.MetadataEntry
+	nil,                              // 91: varve.v1.Put.S3HeadersEntry
+	nil,                              // 92: varve.v1.File.MetadataEntry
+	nil,                              // 93: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	2,  // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
 	3,  // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
 	10, // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	62, // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	63, // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,  // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
 	11, // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
 	11, // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
@@ -7040,125 +7107,126 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	29, // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	27, // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	22, // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	87, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	88, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	23, // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	23, // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	24, // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	25, // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	26, // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	88, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	89, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	29, // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	39, // 21: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	39, // 22: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	40, // 23: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	40, // 24: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	41, // 25: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	40, // 26: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	4,  // 27: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	40, // 28: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	51, // 29: varve.v1.Change.put:type_name -> varve.v1.Put
-	52, // 30: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	53, // 31: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	54, // 32: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	50, // 33: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	89, // 34: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	90, // 35: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	4,  // 36: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	49, // 37: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	55, // 38: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	49, // 39: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	55, // 40: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	62, // 41: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,  // 42: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	61, // 43: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	62, // 44: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	91, // 45: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	62, // 46: varve.v1.File.blocks:type_name -> varve.v1.Block
-	92, // 47: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	61, // 48: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	4,  // 49: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,  // 50: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	69, // 51: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	72, // 52: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	75, // 53: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	62, // 54: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,  // 55: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	55, // 56: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,  // 57: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	84, // 58: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,  // 59: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20, // 60: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30, // 61: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32, // 62: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33, // 63: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35, // 64: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	37, // 65: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	13, // 66: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14, // 67: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15, // 68: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16, // 69: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18, // 70: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	42, // 71: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	43, // 72: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	44, // 73: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	46, // 74: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	47, // 75: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	56, // 76: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	58, // 77: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	59, // 78: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	63, // 79: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	70, // 80: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	73, // 81: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	76, // 82: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	85, // 83: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,  // 84: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	78, // 85: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	79, // 86: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	80, // 87: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	80, // 88: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	82, // 89: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	65, // 90: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	66, // 91: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	67, // 92: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,  // 93: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21, // 94: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31, // 95: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29, // 96: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34, // 97: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	36, // 98: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	38, // 99: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	12, // 100: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12, // 101: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12, // 102: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17, // 103: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19, // 104: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	41, // 105: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	41, // 106: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	45, // 107: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	41, // 108: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	48, // 109: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,  // 110: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,  // 111: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	60, // 112: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	64, // 113: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	71, // 114: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	74, // 115: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	77, // 116: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	86, // 117: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,  // 118: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,  // 119: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,  // 120: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	81, // 121: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	84, // 122: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	83, // 123: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,  // 124: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,  // 125: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	68, // 126: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	93, // [93:127] is the sub-list for method output_type
-	59, // [59:93] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	36, // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	40, // 22: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	40, // 23: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	41, // 24: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	41, // 25: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	42, // 26: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	41, // 27: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	4,  // 28: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	41, // 29: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	52, // 30: varve.v1.Change.put:type_name -> varve.v1.Put
+	53, // 31: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	54, // 32: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	55, // 33: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	51, // 34: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	90, // 35: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	91, // 36: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	4,  // 37: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	50, // 38: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	56, // 39: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	50, // 40: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	56, // 41: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	63, // 42: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	4,  // 43: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	62, // 44: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	63, // 45: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	92, // 46: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	63, // 47: varve.v1.File.blocks:type_name -> varve.v1.Block
+	93, // 48: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	62, // 49: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	4,  // 50: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,  // 51: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	70, // 52: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	73, // 53: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	76, // 54: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	63, // 55: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,  // 56: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	56, // 57: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,  // 58: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	85, // 59: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	6,  // 60: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20, // 61: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30, // 62: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32, // 63: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33, // 64: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35, // 65: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	38, // 66: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	13, // 67: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14, // 68: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15, // 69: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16, // 70: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18, // 71: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	43, // 72: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	44, // 73: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	45, // 74: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	47, // 75: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	48, // 76: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	57, // 77: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	59, // 78: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	60, // 79: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	64, // 80: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	71, // 81: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	74, // 82: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	77, // 83: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	86, // 84: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,  // 85: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	79, // 86: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	80, // 87: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	81, // 88: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	81, // 89: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	83, // 90: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	66, // 91: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	67, // 92: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	68, // 93: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	7,  // 94: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21, // 95: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31, // 96: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29, // 97: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34, // 98: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	37, // 99: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	39, // 100: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	12, // 101: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12, // 102: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12, // 103: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17, // 104: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19, // 105: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	42, // 106: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	42, // 107: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	46, // 108: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	42, // 109: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	49, // 110: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,  // 111: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,  // 112: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	61, // 113: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	65, // 114: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	72, // 115: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	75, // 116: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	78, // 117: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	87, // 118: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,  // 119: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,  // 120: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,  // 121: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	82, // 122: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	85, // 123: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	84, // 124: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,  // 125: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,  // 126: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	69, // 127: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	94, // [94:128] is the sub-list for method output_type
+	60, // [60:94] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -7170,30 +7238,30 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[13].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[31].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[39].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[48].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[40].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[49].OneofWrappers = []any{
 		(*Change_Put)(nil),
 		(*Change_Delete)(nil),
 		(*Change_Copy)(nil),
 		(*Change_Restore)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[50].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[54].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[56].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[51].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[55].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[57].OneofWrappers = []any{
 		(*PublishPart_Change)(nil),
 		(*PublishPart_DataBytes)(nil),
 		(*PublishPart_EndCrc32C)(nil),
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[83].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[84].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   92,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

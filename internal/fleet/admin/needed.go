@@ -84,12 +84,14 @@ func (r removal) needing(ctx context.Context, ns *clusterpb.Namespace) (packs ui
 	r.sound = map[[sha256.Size]byte]bool{}
 	for i := 0; i < len(replicas) && packs == 0 && err == nil; i++ {
 		if applied[replicas[i]] == applied[furthest] {
-			packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: r.nodes[0]})
+			packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:]})
 		}
 	}
 	// The last entries may have been acknowledged, although no replica that is left knows that they are committed.
-	for i := 0; i < len(replicas) && packs == 0 && err == nil; i++ {
-		packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: r.nodes[0], LoggedAfter: applied[furthest]})
+	for _, node := range r.nodes {
+		for i := 0; i < len(replicas) && packs == 0 && err == nil; i++ {
+			packs, err = r.countUnreadable(ctx, ns, replicas[i], &pb.ListHeld{Node: node, LoggedAfter: applied[furthest]})
+		}
 	}
 	return packs, err
 }

@@ -1,81 +1,149 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const cannotSay = "these namespaces cannot say whether their packs need it"
 
-// RemoveNode says that a node is gone for good, which cannot be undone. It works also while the root waits for that
-// very node under rule 8.
+// leavers are the nodes that one request removes.
+type leavers []*clusterpb.Node
+
+func (l leavers) String() string {
+	if len(l) == 1 {
+		return "node " + l[0].Name
+	}
+	var names []string
+	for _, node := range l {
+		names = append(names, node.Name)
+	}
+	return "nodes " + strings.Join(names, ", ")
+}
+
+func (l leavers) stillNeeded(why any) error {
+	if len(l) == 1 {
+		return errs.New(errs.Conflict, "%v is still needed: %v. Bring it back, or give --force if its disk is truly gone", l, why)
+	}
+	return errs.New(errs.Conflict, "%v cannot all go: %v. Bring some back, or give --force if their disks are truly gone", l, why)
+}
+
+func (l leavers) has(peer transport.Peer) bool {
+	return slices.ContainsFunc(l, func(node *clusterpb.Node) bool { return cluster.Peer(node) == peer })
+}
+
+// leaversOf leaves out the incarnations that have been removed already.
+func leaversOf(m *cluster.Map, r *varvepb.RemoveNodeRequest) (nodes leavers, err error) {
+	named := r.Nodes
+	if r.Name != "" || len(named) == 0 {
+		named = append([]*varvepb.NodeToRemove{{Name: r.Name, Incarnation: r.Incarnation}}, named...)
+	}
+	for _, one := range named {
+		if now := m.NodeNamed(one.Name); one.Incarnation != 0 && now.GetIncarnation() > one.Incarnation {
+			if now.Removed {
+				continue
+			}
+			return nil, errs.New(errs.Conflict, "node %s has come back on another disk, and is not removed", one.Name)
+		}
+		node, err := member(m, one.Name)
+		if err != nil {
+			return nil, err
+		}
+		nodes = appendIf(!slices.Contains(nodes, node), nodes, node)
+	}
+	return nodes, nil
+}
+
+// RemoveNode says that nodes are gone for good, which cannot be undone. It works also while the root waits for those
+// very nodes under rule 8.
 func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*varvepb.RemoveNodeResponse, error) {
 	m, _, rootErr := f.refresh(ctx)
 	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
-	if now := m.NodeNamed(r.Name); r.Incarnation != 0 && now.GetIncarnation() > r.Incarnation {
-		if now.Removed {
-			return &varvepb.RemoveNodeResponse{}, nil
-		}
-		return nil, errs.New(errs.Conflict, "node %s has come back on another disk, and is not removed", r.Name)
-	}
-	node, err := member(m, r.Name)
-	if err != nil {
-		if rootErr != nil {
-			return nil, rootErr
-		}
+	nodes, err := leaversOf(m, r)
+	switch {
+	case err != nil && rootErr != nil && !errs.Is(err, errs.Conflict):
+		return nil, rootErr
+	case err != nil:
 		return nil, err
+	case len(nodes) == 0:
+		return &varvepb.RemoveNodeResponse{}, nil
 	}
 	t, response := f.callOut(m), &varvepb.RemoveNodeResponse{}
-	// Without the root no mark can change, so then silence must do for being down.
-	if t.answered[node.Id] || !node.Down && rootErr == nil {
-		err = f.checkDrained(ctx, m, node, t.answered[node.Id])
-	} else {
-		response.Notes, err = f.checkDown(ctx, m, node, t, waitingFor(rollback.AskWaits(ctx, f.net, m.Members()), node), r.Force)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if rootErr != nil {
-		if node, err = f.unblockRoot(ctx, m, node, r.Force); err != nil {
+	var down leavers
+	for _, node := range nodes {
+		// Without the root no mark can change, so then silence must do for being down.
+		if !t.answered[node.Id] && (node.Down || rootErr != nil) {
+			down = append(down, node)
+		} else if err := f.checkDrained(ctx, m, node, t.answered[node.Id]); err != nil {
 			return nil, err
 		}
 	}
-	removal := &clusterpb.RemoveNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Force: r.Force}
-	err = f.order(ctx, &clusterpb.Command{Op: &clusterpb.Command_RemoveNode{RemoveNode: removal}})
+	if len(down) > 0 {
+		if response.Notes, err = f.checkDown(ctx, m, down, t, waitingFor(rollback.AskWaits(ctx, f.net, m.Members()), down), r.Force); err != nil {
+			return nil, err
+		}
+	}
+	if rootErr != nil {
+		if nodes, err = f.unblockRoot(ctx, m, nodes, r.Force); err != nil {
+			return nil, err
+		}
+	}
+	var removals []*clusterpb.RemoveNode
+	for _, node := range nodes {
+		removals = append(removals, &clusterpb.RemoveNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch})
+	}
+	removals[0].Force, removals[0].Others = r.Force, removals[1:]
+	err = f.order(ctx, &clusterpb.Command{Op: &clusterpb.Command_RemoveNode{RemoveNode: removals[0]}})
 	if rootErr != nil && err != nil && !errs.Is(err, errs.Unknown) {
 		// The root's nodes ask for the removal too, and may get another answer.
-		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for node %s, so it may yet be removed, but: %v", node.Name, err)
+		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for %v, so the removal may yet happen, but: %v", nodes, err)
 	}
 	return response, err
 }
 
-// unblockRoot tells the root's replicas not to wait for a node, and returns its record once the root answers.
-func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, node *clusterpb.Node, force bool) (*clusterpb.Node, error) {
-	// What the root is going to refuse must be refused before it has done without the node.
-	if group := m.NeededForGood(node); group != "" && !force {
-		return nil, errs.New(errs.Conflict, "node %s is still needed: %s would lose its majority for good. "+
-			"Bring it back, or give --force if its disk is truly gone", node.Name, group)
+// unblockRoot tells the root's replicas not to wait for some nodes, and returns their records once the root answers.
+func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, nodes leavers, force bool) (leavers, error) {
+	// What the root is going to refuse must be refused before it has done without any of them.
+	for _, node := range nodes {
+		if group := m.NeededForGood(node, nodes); group != "" && !force {
+			return nil, nodes.stillNeeded(group + " would lose its majority for good")
+		}
 	}
-	rollback.GiveUp(ctx, f.net, m, cluster.Peer(node), force)
+	// A replica keeps only so many words, so those about the root's known voters go first.
+	for _, voters := range []bool{true, false} {
+		var words sync.WaitGroup
+		for _, node := range nodes {
+			if holdsOneOf(m.Leaders(cluster.RootGroup), leavers{node}) == voters {
+				words.Go(func() { rollback.GiveUp(ctx, f.net, m, cluster.Peer(node), force) })
+			}
+		}
+		words.Wait()
+	}
 	if _, err := f.meta.Refresh(ctx); err != nil {
-		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for node %s, but the root does not answer yet. "+
-			"The node is removed when the root goes on, unless it speaks first or they restart; it is safe to ask again", node.Name)
+		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for %v, but the root does not answer yet. "+
+			"A node is removed when the root goes on, unless it speaks first or they restart; it is safe to ask again", nodes)
 	}
-	if now := f.maps.Map().Current(cluster.Peer(node)); now != nil {
-		return now, nil
+	var records leavers
+	for _, node := range nodes {
+		records = append(records, cmp.Or(f.maps.Map().Current(cluster.Peer(node)), node))
 	}
-	return node, nil
+	return records, nil
 }
 
 // checkDrained refuses a live node that still holds something. No force overrules it: groups take a removed voter's
@@ -100,52 +168,69 @@ func (f *Fleet) checkDrained(ctx context.Context, m *cluster.Map, node *clusterp
 	return errs.New(errs.Conflict, "node %s is running; empty it with `varve node drain %s`, or stop it, before it is removed", node.Name, node.Name)
 }
 
-// checkDown refuses, unless forced, to give up a disk that packs or majorities may need. It returns what the operator should know.
-func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, node *clusterpb.Node, t turnout, waiting []uint64, force bool) (notes reasons, err error) {
+// checkDown refuses, unless forced, to give up disks that packs or majorities may need. It returns what the operator should know.
+func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t turnout, waiting []uint64, force bool) (notes reasons, err error) {
 	var why reasons
 	var stalled, lost, uncounted, unchecked []string
 	for _, g := range groups(m) {
 		others := countFunc(g.replicas, func(replica uint64) bool {
 			return t.answered[peerOf(replica).Node] && !m.Lost(g.id, consensus.ReplicaID(replica))
 		})
-		stalled = appendIf(holdsOneOf(g.replicas, node) && 2*others <= len(g.replicas), stalled, g.name)
+		stalled = appendIf(holdsOneOf(g.replicas, nodes) && 2*others <= len(g.replicas), stalled, g.name)
 	}
 	why.addIfAny("these groups have no majority on the nodes that answer, and may never have one again", stalled)
-	if node.Store {
-		held := census{suspects: suspects(m, func(node uint32) bool { return !t.answered[node] }), holder: node.Id, fresh: true}
-		// A root that waits for this very node takes back no mark. Those that answer are asked for their shards below.
-		for _, store := range held.suspects {
-			store.Down = !t.answered[store.Node] || m.Node(store.Node).GetStoreDead()
-		}
-		for _, c := range f.countAll(ctx, orderPatience, m, held) {
-			lost = appendIf(c.answer.HeldLost > 0, lost, fmt.Sprintf("up to %d of %s", c.answer.HeldLost, c.ns.Name))
-			// A group that waits for the node cannot count until it is removed.
-			waits := slices.Contains(waiting, c.ns.Id)
-			uncounted, unchecked = appendIf(c.err != nil && !waits, uncounted, c.ns.Name), appendIf(c.err != nil && waits, unchecked, c.ns.Name)
-		}
+	var stores []uint32
+	for _, node := range nodes {
+		stores = appendIf(node.Store, stores, node.Id)
+	}
+	for _, c := range f.countHeldLost(ctx, m, stores, t) {
+		lost = appendIf(c.answer > 0, lost, fmt.Sprintf("up to %d of %s", c.answer, c.ns.Name))
+		// A group that waits for one of the nodes cannot count until that is removed.
+		waits := slices.Contains(waiting, c.ns.Id)
+		uncounted, unchecked = appendIf(c.err != nil && !waits, uncounted, c.ns.Name), appendIf(c.err != nil && waits, unchecked, c.ns.Name)
 	}
 	why.addIfAny("packs that cannot be read now may be lost for good (`varve lost NS` lists their files)", lost)
 	why.addIfAny(cannotSay, uncounted)
-	if node.Store && len(why) == 0 && !force {
-		why = removal{Fleet: f, nodes: []uint32{node.Id}, answered: t.answered, waiting: waiting}.objections(ctx, m, orderPatience)
+	if len(stores) > 0 && len(why) == 0 && !force {
+		why = removal{Fleet: f, nodes: stores, answered: t.answered, waiting: waiting}.objections(ctx, m, orderPatience)
 	}
 	if len(why) > 0 && !force {
-		return nil, errs.New(errs.Conflict, "node %s is still needed: %v. Bring it back, or give --force if its disk is truly gone", node.Name, why)
+		return nil, nodes.stillNeeded(why)
 	}
 	why.addIfAny("these namespaces were waiting for it, and so could count their packs only by rows that may be old", unchecked)
 	return why, nil
 }
 
-func holdsOneOf(replicas []uint64, node *clusterpb.Node) bool {
-	return slices.ContainsFunc(replicas, func(replica uint64) bool { return peerOf(replica) == cluster.Peer(node) })
+// countHeldLost sums, for each namespace, the packs on each of some stores that cannot be read from the stores that answer.
+func (f *Fleet) countHeldLost(ctx context.Context, m *cluster.Map, stores []uint32, t turnout) []finding[uint64] {
+	if len(stores) == 0 {
+		return nil
+	}
+	silent := suspects(m, func(node uint32) bool { return !t.answered[node] })
+	// A root that waits for these very nodes takes back no mark. Those that answer are asked for their shards later.
+	for _, store := range silent {
+		store.Down = !t.answered[store.Node] || m.Node(store.Node).GetStoreDead()
+	}
+	silent = filter(silent, func(store *pb.Store) bool { return store.Down || store.Incarnation > 1 })
+	return askAll(ctx, orderPatience, m, likeliestFirst(liveNamespaces(m), silent), func(ctx context.Context, ns *clusterpb.Namespace) (packs uint64, err error) {
+		for _, store := range stores {
+			counted, _, err := f.count(ctx, ns, census{suspects: silent, holder: store, fresh: true})
+			if packs += counted.HeldLost; err != nil {
+				return packs, err
+			}
+		}
+		return packs, nil
+	})
 }
 
-// waitingFor returns the groups that wait for a node under rule 8.
-func waitingFor(waits []rollback.Wait, node *clusterpb.Node) (waiting []uint64) {
+func holdsOneOf(replicas []uint64, nodes leavers) bool {
+	return slices.ContainsFunc(replicas, func(replica uint64) bool { return nodes.has(peerOf(replica)) })
+}
+
+// waitingFor returns the groups that wait for one of the nodes under rule 8.
+func waitingFor(waits []rollback.Wait, nodes leavers) (waiting []uint64) {
 	for _, wait := range waits {
-		if slices.Contains(wait.For, cluster.Peer(node)) {
-			waiting = append(waiting, wait.Group)
-		}
+		waiting = appendIf(slices.ContainsFunc(wait.For, nodes.has), waiting, wait.Group)
 	}
 	return waiting
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -39,4 +41,34 @@ func TestARemovalThatIsRefusedAfterTheRootWasToldNotToWaitIsUnknown(t *testing.T
 	if r.wantWords(err, "were told not to wait"); !errs.Is(err, errs.Unknown) {
 		t.Fatal(err)
 	}
+}
+
+func TestNodesThatAreNamedTogetherAreJudgedTogether(t *testing.T) {
+	r := newRig(t)
+	pack := r.publish("file")
+	first, second := pack.Shards[0].Node, pack.Shards[1].Node
+	bystander := uint32(headNode + 1)
+	for slices.ContainsFunc(pack.Shards, func(shard *blockpb.Shard) bool { return shard.Node == bystander }) {
+		bystander++
+	}
+	remove := func(nodes ...uint32) error {
+		request := &varvepb.RemoveNodeRequest{}
+		for _, node := range nodes {
+			request.Nodes = append(request.Nodes, &varvepb.NodeToRemove{Name: nameOf(node), Incarnation: 1})
+		}
+		_, err := r.RemoveNode(t.Context(), request)
+		return err
+	}
+	r.markDown(bystander)
+	r.wantWords(remove(bystander, first), "node "+nameOf(first)+" is running")
+	r.wantWords(remove(bystander, lastNode+1), "there is no node")
+	r.markDown(first)
+	r.markDown(second)
+	r.lose(pack, 2)
+	r.wantWords(remove(bystander, first, second), "cannot all go: the other stores lack too many shards")
+	if left := len(r.maps.Map().Members()); left != lastNode {
+		t.Fatalf("refusals have left %d nodes of %d", left, lastNode)
+	}
+	r.eventually("the bystander goes, and a repeat succeeds", func() bool { return remove(bystander, bystander) == nil })
+	must(t, remove(bystander))
 }

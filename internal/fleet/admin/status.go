@@ -127,7 +127,7 @@ func (r report) addIfAny(severity, code, message string, culprits []string) {
 	}
 }
 
-func appendIf(condition bool, list []string, name string) []string {
+func appendIf[T any](condition bool, list []T, name T) []T {
 	if condition {
 		return append(list, name)
 	}

@@ -143,7 +143,7 @@ func TestTheLastCopyOfAPackThatTheLeadersRowsLackIsNotRemoved(t *testing.T) {
 	r.markDown(r.pack.Shards[0].Node)
 	r.eventually("the node is still needed", func() bool {
 		m := r.maps.Map()
-		_, err := r.checkDown(t.Context(), m, m.Node(r.pack.Shards[0].Node), r.callOut(m), nil, false)
+		_, err := r.checkDown(t.Context(), m, leavers{m.Node(r.pack.Shards[0].Node)}, r.callOut(m), nil, false)
 		return errs.Is(err, errs.Conflict)
 	})
 }

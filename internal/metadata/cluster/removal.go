@@ -16,25 +16,35 @@ func (m *Map) Members() []*clusterpb.Node {
 // removeNode keeps the record, since IDs and incarnations are never used twice and the map spreads only as changed
 // records. The next incarnation tells every namespace that the disk is gone, and the node's process that it must stop.
 func (m *Machine) removeNode(batch *tables.Batch, removal *clusterpb.RemoveNode) *errs.Error {
-	old := m.state.Node(removal.GetId())
-	switch {
-	case old != nil && old.Incarnation > removal.Incarnation:
-		return nil
-	case old == nil || old.Removed || old.Incarnation != removal.Incarnation || old.Epoch != removal.SeenEpoch:
-		return errs.New(errs.Conflict, "the record of node %d has changed since epoch %d", removal.GetId(), removal.GetSeenEpoch())
-	case !removal.Force && m.state.NeededForGood(old) != "":
-		return errs.New(errs.Invalid, "a group would lose its majority for good without node %s", old.Name)
+	var leaving []*clusterpb.Node
+	for _, one := range append([]*clusterpb.RemoveNode{removal}, removal.GetOthers()...) {
+		switch old := m.state.Node(one.GetId()); {
+		case old != nil && old.Incarnation > one.Incarnation:
+		case old == nil || old.Removed || old.Incarnation != one.Incarnation || old.Epoch != one.SeenEpoch:
+			return errs.New(errs.Conflict, "the record of node %d has changed since epoch %d", one.GetId(), one.GetSeenEpoch())
+		case !slices.Contains(leaving, old):
+			leaving = append(leaving, old)
+		}
 	}
-	m.change(batch, &clusterpb.Delta{Nodes: m.state.WithCells(&clusterpb.Node{
-		Id: old.Id, Name: old.Name, Address: old.Address, Zone: old.Zone, Machine: old.Machine,
-		Incarnation: old.Incarnation + 1, Down: true, Removed: true, WasStore: old.Store, Cell: old.Cell,
-	})})
+	for _, old := range leaving {
+		if !removal.Force && m.state.NeededForGood(old, leaving) != "" {
+			return errs.New(errs.Invalid, "a group would lose its majority for good without node %s", old.Name)
+		}
+	}
+	for _, old := range leaving {
+		old = m.state.Node(old.Id) // The last removal may have dissolved its cell.
+		m.change(batch, &clusterpb.Delta{Nodes: m.state.WithCells(&clusterpb.Node{
+			Id: old.Id, Name: old.Name, Address: old.Address, Zone: old.Zone, Machine: old.Machine,
+			Incarnation: old.Incarnation + 1, Down: true, Removed: true, WasStore: old.Store, Cell: old.Cell,
+		})})
+	}
 	return nil
 }
 
-// NeededForGood names a group that would never have a majority without a node, even if all others came back, or returns "".
-func (m *Map) NeededForGood(node *clusterpb.Node) string {
-	return m.groupNeeding(node, func(other *clusterpb.Node) bool { return !other.GetSettingAside() })
+// NeededForGood names a group of a node's that would never have a majority without it and those that leave with it,
+// even if all others came back, or returns "".
+func (m *Map) NeededForGood(node *clusterpb.Node, leaving []*clusterpb.Node) string {
+	return m.groupNeeding(node, func(other *clusterpb.Node) bool { return !other.GetSettingAside() && !slices.Contains(leaving, other) })
 }
 
 // checkMachine refuses a node whose machine is known to be in another zone.

@@ -54,6 +54,33 @@ func TestARemovalIsRefusedOnAnOldRecordAndWhereItCostsAMajority(t *testing.T) {
 	r.expect("", r.removal(1, true))
 }
 
+func TestNodesThatAreRemovedTogetherAllGoOrNoneDoes(t *testing.T) {
+	r := newRoot(t)
+	r.grow(4, "abcd")
+	together := func(ids ...uint32) *clusterpb.Command {
+		command := r.removal(ids[0], false)
+		for _, id := range ids[1:] {
+			command.GetRemoveNode().Others = append(command.GetRemoveNode().Others, r.removal(id, false).GetRemoveNode())
+		}
+		return command
+	}
+	stale := together(2, 3)
+	r.expect("", r.mark(3, true))
+	r.expect(errs.Conflict, stale)
+	r.expect(errs.Invalid, together(2, 1))
+	if left := len(r.cache.Map().Members()); left != 4 {
+		t.Fatalf("refusals have left %d nodes of 4", left)
+	}
+	all := together(2, 3, 3, 4)
+	r.expect("", r.removal(2, false))
+	r.expect("", all)
+	before := r.cache.Map().Members()
+	r.reopen()
+	if m := r.cache.Map(); len(before) != 1 || len(m.Members()) != 1 || m.Node(3).Incarnation != 2 {
+		t.Fatalf("the nodes are %v, and the members were %v", m.Nodes(), before)
+	}
+}
+
 func TestTwoDrainsCannotBothBeJudgedOnTheSameMap(t *testing.T) {
 	r := newRoot(t)
 	r.grow(3, "abc")
