@@ -1,0 +1,31 @@
+# 125. The promise check leaves machines dead, and `node rm` takes several
+
+## The check
+
+**The problem.** After each fault the run started every node again, and only then asked for answers. So it passed a build in which one machine that never returned from a power cut stopped all its groups.
+The one fault that looked at that, `away_and_restarted`, tried one group and no old disk.
+
+| option | result |
+| --- | --- |
+| Leave nodes dead for the rest of the run | Twelve nodes have three to spare for a 6+3 stripe, so one such fault would be the run's last. |
+| Probe while they are dead, then start them on their disks | It shows waits, but a commit that only the dead had would come back with them, and its loss would not show. |
+| The same, but the dead return with empty disks wherever the protection covers that | Chosen. What they held never returns, and the run goes on. Beside an old disk they keep theirs, since two would be too many. |
+
+There are three faults: a power cut of all that leaves one to three dead, a restart beside a dead voter, and a restart without a zone. Each has a twin in which any other node comes back as an image.
+A group that lacks one disk at most must commit and give a fresh answer through two gateways within a minute. One that lacks two may wait, and the ledger judges what it says.
+Bytes must go in and out too, unless three nodes in several zones are out. The root is left a majority of its disks.
+
+## Several nodes
+
+**The problem.** A root of five that waited for two silent voters took two commands. The first ended in `unknown`, since the root still waited for the second node.
+And a namespace that waited for one node could not count its packs for the other's removal, so that was refused without `--force`.
+
+| option | result |
+| --- | --- |
+| A loop in the client | Each node would be judged alone, and a refusal of the third would leave two removed for good. |
+| Judge together at the gateway, and log one entry for each | A change of the map between them leaves some removed. |
+| Judge together, and log one entry | Chosen. `RemoveNode.others` is new, and format 4.10 never sets it, so it needs no level. It covers no new fault, and replaces a command for each node. |
+
+The root checks every record and every majority before it changes any. It then takes one epoch for each node, since a removal can dissolve the cell of the next.
+The gateway's checks already took every silent node for absent, so they needed only the wider lists: the groups that wait for any of the nodes, and the packs on any of them.
+A root that waits is told of each node separately, and its replicas still finish each removal by itself. So after `unknown` some may have gone before the rest.
