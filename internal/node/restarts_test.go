@@ -49,7 +49,7 @@ func (o *outage) commitUnseen(keeper, victim, laggard string, disks ...node.Conf
 
 func TestAfterAPowerCutEveryGroupGoesOnWithoutANodeThatNeverReturns(t *testing.T) {
 	t.Parallel()
-	for _, zones := range []string{"abca", "abcab", "abcabcab"} {
+	for _, zones := range []string{"abcd", "abcab", "abcabcab"} {
 		t.Run(zones, func(t *testing.T) {
 			o := newOutage(t, zones)
 			o.commit(o.voters[0])
@@ -192,7 +192,7 @@ func TestTwoImagesFromTheSameBackupOfAStoppedClusterLoseNoCommit(t *testing.T) {
 
 // The three nodes that answer hold just what they would if the keeper had never come back from the stop.
 func TestImagesOfAVoterAndOfItsGroupsOnlyNotaryLoseWhatOnlyASilentVoterHas(t *testing.T) {
-	o := newOutage(t, "abca")
+	o := newOutage(t, "abcd")
 	via := o.goBackToABackupOfAVoterAndANotary()
 	o.head--
 	o.expectNamespace(o.nodes[via], "tiles")

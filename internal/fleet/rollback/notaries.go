@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// Which nodes are a group's notaries is only policy: the group's log records the choice, and no map can make it unsafe.
+// Which nodes are a group's notaries is only policy: the group's log records the choice, and with any, one old disk loses nothing.
 
 const (
 	namingsAtOnce = 256
@@ -110,10 +110,12 @@ func (p *notaryPool) follow(m *cluster.Map) *notaryPool {
 	return &notaryPool{m: m, fit: fit, chosen: map[[consensus.MaxNotaries]transport.Peer][]transport.Peer{}}
 }
 
-// better returns other notaries, if those that a group has are unfit or too few. One whose voters are changing keeps what it has.
+// better returns other notaries, if those that a group has are unfit or too few. Four voters are mostly three of which one
+// is moving, so they keep what they have for as long as that is fit.
 func (p *notaryPool) better(voters, has []transport.Peer) (peers []transport.Peer, due bool) {
 	var key [consensus.MaxNotaries]transport.Peer
-	if len(voters) != 3 && len(voters) != 5 {
+	lapsed := func(peer transport.Peer) bool { return !slices.Contains(p.fit, peer) }
+	if len(voters) < 3 || len(voters) > len(key) || len(voters) == 4 && len(has) > 0 && !slices.ContainsFunc(has, lapsed) {
 		return nil, false
 	}
 	copy(key[:], voters)
@@ -123,23 +125,19 @@ func (p *notaryPool) better(voters, has []transport.Peer) (peers []transport.Pee
 		p.chosen[key] = peers
 	}
 	unfit := func(peer transport.Peer) bool {
-		return !slices.Contains(peers, peer) && (!slices.Contains(p.fit, peer) || slices.Contains(voters, peer))
+		return !slices.Contains(peers, peer) && (lapsed(peer) || p.onMachineOf(peer, voters) > 0)
 	}
-	return peers, len(has) != len(peers) || slices.ContainsFunc(has, unfit) ||
+	return peers, len(has) != len(peers) || slices.ContainsFunc(has, unfit) || !p.bearZoneLoss(voters, has) ||
 		p.mostInAZone(has) > p.mostInAZone(peers) || p.rootVoters(has...) > p.rootVoters(peers...)
 }
 
 // choose gives groups with the same voters the same notaries, so that their notes share messages and syncs.
 //
+// A node on a voter's machine is never chosen, since an image of the machine would take back both a promise and its note.
 // Three voters with no node beside them can have none. Five can be their own, which bears one old disk beside a silent
 // voter and not two. They do that rather than depend on a single other node.
 func (p *notaryPool) choose(voters []transport.Peer) []transport.Peer {
-	others := slices.DeleteFunc(slices.Clone(p.fit), func(peer transport.Peer) bool {
-		return slices.ContainsFunc(voters, func(voter transport.Peer) bool { return voter.Node == peer.Node })
-	})
-	if len(voters) == 5 && len(others) < 2 {
-		return voters
-	}
+	others := slices.DeleteFunc(slices.Clone(p.fit), func(peer transport.Peer) bool { return p.onMachineOf(peer, voters) > 0 })
 	var chosen []transport.Peer
 	for len(chosen) < consensus.MaxNotaries && len(others) > 0 {
 		best := slices.MinFunc(others, func(a, b transport.Peer) int {
@@ -147,13 +145,68 @@ func (p *notaryPool) choose(voters []transport.Peer) []transport.Peer {
 		})
 		chosen, others = append(chosen, best), slices.DeleteFunc(others, func(peer transport.Peer) bool { return peer == best })
 	}
-	// Fewer are better if only so a zone can be lost.
+	// Fewer are better if only so a voter can restart beside a lost zone, or else if only so the group outlasts the loss.
 	for n := len(chosen); n >= 3; n-- {
 		if p.mostInAZone(chosen[:n]) <= n-consensus.NotariesToAsk(n) {
 			return chosen[:n]
 		}
 	}
+	for n := len(chosen); n > 1 || n == 1 && len(voters) < 5; n-- {
+		if p.bearZoneLoss(voters, chosen[:n]) {
+			return chosen[:n]
+		}
+	}
+	return p.chooseAmongVoters(voters, chosen)
+}
+
+// chooseAmongVoters is for a group with too few nodes beside it, or with all of those in a zone that it must be able to lose.
+// Two voters outside that zone then join one of them. A restart can pass over the voter in that zone, and no other.
+func (p *notaryPool) chooseAmongVoters(voters, others []transport.Peer) []transport.Peer {
+	if len(voters) == 5 && !slices.ContainsFunc(voters, func(voter transport.Peer) bool { return p.onMachineOf(voter, voters) > 1 }) {
+		return voters
+	}
+	if len(voters) == 5 || len(others) == 0 {
+		return nil
+	}
+	chosen := others[:1:1]
+	for _, voter := range voters {
+		if len(chosen) < 3 && p.up(voter) && p.zone(voter) != p.zone(others[0]) && p.onMachineOf(voter, voters) == 1 {
+			chosen = append(chosen, voter)
+		}
+	}
+	if len(chosen) < 3 || !p.bearZoneLoss(voters, chosen) {
+		return nil
+	}
 	return chosen
+}
+
+// bearZoneLoss reports whether each zone that a majority of the voters would outlast leaves enough notaries to stand in for the rest.
+func (p *notaryPool) bearZoneLoss(voters, notaries []transport.Peer) bool {
+	outside := func(zone string, peers []transport.Peer) int {
+		return len(slices.DeleteFunc(slices.Clone(peers), func(peer transport.Peer) bool { return !p.up(peer) || p.zone(peer) == zone }))
+	}
+	return !slices.ContainsFunc(notaries, func(notary transport.Peer) bool {
+		working := outside(p.zone(notary), voters)
+		return 2*working > len(voters) && working < len(voters) && outside(p.zone(notary), notaries) < consensus.NotariesToNote(len(notaries))
+	})
+}
+
+func (p *notaryPool) up(peer transport.Peer) bool {
+	node := p.m.Current(peer)
+	return node != nil && !node.Down
+}
+
+func (p *notaryPool) zone(peer transport.Peer) string { return p.m.Node(peer.Node).GetZone() }
+
+// onMachineOf counts those of the peers that are on the same machine as one.
+func (p *notaryPool) onMachineOf(one transport.Peer, peers []transport.Peer) (count uint64) {
+	node := p.m.Node(one.Node)
+	for _, peer := range peers {
+		if other := p.m.Node(peer.Node); node != nil && other != nil && cluster.SameMachine(node, other) {
+			count++
+		}
+	}
+	return count
 }
 
 // drawbacks are in the order of their weight. A namespace must go on while the root's voters are down, and a meta node's
@@ -169,7 +222,7 @@ func (p *notaryPool) drawbacks(peer transport.Peer, voters, chosen []transport.P
 		return n
 	}
 	return []uint64{
-		count(slices.Concat(voters, chosen), func(other *clusterpb.Node) bool { return cluster.SameMachine(node, other) }),
+		p.onMachineOf(peer, chosen),
 		count(chosen, func(other *clusterpb.Node) bool { return other.Zone == node.Zone }),
 		p.rootVoters(peer),
 		count([]transport.Peer{peer}, func(self *clusterpb.Node) bool { return !self.Meta }),
@@ -189,7 +242,7 @@ func (p *notaryPool) rootVoters(peers ...transport.Peer) (count uint64) {
 func (p *notaryPool) mostInAZone(peers []transport.Peer) (most int) {
 	byZone := map[string]int{}
 	for _, peer := range peers {
-		zone := p.m.Node(peer.Node).GetZone()
+		zone := p.zone(peer)
 		byZone[zone]++
 		most = max(most, byZone[zone])
 	}

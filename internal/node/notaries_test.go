@@ -1,0 +1,70 @@
+package node_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/internal/node"
+)
+
+func (o *outage) inZone(zone string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(o.nodes)), func(name string) bool { return o.nodes[name].Zone != zone })
+}
+
+func TestNoGroupStopsWithTheZoneThatHasTheOnlyNodeBesideItsVoters(t *testing.T) {
+	o := newOutage(t, "abca")
+	o.end(true, o.inZone("a")...)
+	o.commit("n2")
+	o.awaitRootCommit("n2", "later")
+}
+
+func TestAfterAPowerCutAGroupGoesOnWithoutOneOfTheTwoNodesOfThatZone(t *testing.T) {
+	o := newOutage(t, "abca")
+	voter := o.voters[slices.IndexFunc(o.voters, func(name string) bool { return o.nodes[name].Zone == "a" })]
+	o.commit("n2")
+	o.awaitRootCommit("n2", "earlier")
+	o.run(slices.DeleteFunc(o.end(true, o.everyone()...), func(disk node.Config) bool { return disk.Name == voter })...)
+	o.commit("n2")
+	o.awaitRootCommit("n2", "later")
+}
+
+func TestAnImageOfAWholeMachineOfThreeLosesNoCommit(t *testing.T) {
+	o := &outage{site: newSite(t), nodes: map[string]*process{}}
+	for _, kind := range []string{"n", "d"} {
+		for i, zone := range []string{"a", "b", "c"} {
+			config := blank(fmt.Sprint(kind, i+1), zone, "n1:1", "n2:1")
+			config.FS, config.ReplaceAfter, config.Machine = disktest.New(), time.Hour, zone
+			if kind == "d" {
+				config.Roles = []string{"store"}
+			}
+			o.run(config)
+			o.await("the node listens", func() bool { return o.greet(o.nodes[config.Name], "") != nil })
+		}
+	}
+	var err error
+	o.id, err = o.client(o.nodes["n1"]).Init(t.Context(), client.InitOptions{})
+	must(t, err)
+	o.awaitSettled(slices.Collect(maps.Values(o.nodes)))
+	_, err = o.client(o.nodes["n1"]).CreateNamespace(t.Context(), "tiles", copiesOn(2))
+	must(t, err)
+	for range 5 {
+		o.commit("n1")
+	}
+	o.awaitRootCommit("n1", "earlier")
+
+	laggard := o.end(false, o.inZone("c")...)
+	backup := []node.Config{o.image("n2"), o.image("d2")}
+	o.commit("n1")
+	o.end(false, o.inZone("b")...)
+	o.sever(func(a, _ string) bool { return strings.HasSuffix(a, "1") })
+	o.run(append(backup, laggard...)...)
+	o.expectNoAnswer("n3")
+	o.heal()
+	o.commit("n3")
+}
