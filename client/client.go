@@ -99,12 +99,13 @@ func LoadConfig(file string) (Config, error) {
 type Client struct {
 	config    Config
 	transport http.RoundTripper
-	// own lies beneath it, unless the Config has a Transport.
-	own      *pool
-	cluster  oneCluster
-	gateways *gateways
-	clocks   clocks
-	pace     pace
+	// own carries the small requests in its place, unless the Config has a Transport.
+	own           *pool
+	authorization string
+	cluster       oneCluster
+	gateways      *gateways
+	clocks        clocks
+	pace          pace
 	// statusTurn counts the times that Status has left its gateway for another.
 	statusTurn atomic.Uint64
 	branches   sync.Map // branchName → uint64
@@ -126,20 +127,20 @@ func New(config Config) (*Client, error) {
 	// Without TLS, an address might be another cluster's, and would be sent the key in the clear.
 	plain := slices.ContainsFunc(gateways.urls, func(url string) bool { return !strings.HasPrefix(url, "https://") })
 	gateways.mayAdd = !config.OnlyEndpoints && gateways.listed > 1 && !plain
-	c := &Client{config: config, transport: config.Transport, gateways: gateways}
+	c := &Client{config: config, transport: config.Transport, authorization: config.authorization(), gateways: gateways}
 	if c.transport == nil {
 		c.own = &pool{Transport: newTransport(config)}
 		if err := config.Secure(c.own.Transport); err != nil {
 			return nil, err
 		}
-		c.transport = c.own
+		c.transport = c.own.Transport
 	}
 	if config.ClusterID != "" {
 		c.cluster.id.Store(&[]string{config.ClusterID})
 	}
 	c.cluster.RoundTripper = config.WithKey(c.transport)
 	c.transport = &c.cluster
-	gateways.probe = func(url string) bool { return probe(context.Background(), c.transport, url, config.SilenceTimeout) }
+	gateways.probe = func(url string) bool { return c.probe(context.Background(), url, config.SilenceTimeout) }
 	return c, nil
 }
 

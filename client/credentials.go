@@ -55,10 +55,18 @@ func (c Config) Secure(transport *http.Transport) error {
 
 // WithKey returns a transport that adds the config's key to every request.
 func (c Config) WithKey(transport http.RoundTripper) http.RoundTripper {
-	if c.AccessKey == "" && c.SecretKey == "" {
-		return transport
+	if authorization := c.authorization(); authorization != "" {
+		return keyed{transport, []string{authorization}}
 	}
-	return keyed{transport, []string{"Basic " + base64.StdEncoding.EncodeToString([]byte(c.AccessKey+":"+c.SecretKey))}}
+	return transport
+}
+
+// authorization returns the header that carries the config's key, or "" if it has none.
+func (c Config) authorization() string {
+	if c.AccessKey == "" && c.SecretKey == "" {
+		return ""
+	}
+	return "Basic " + base64.StdEncoding.EncodeToString([]byte(c.AccessKey+":"+c.SecretKey))
 }
 
 type keyed struct {

@@ -1,15 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -53,40 +50,19 @@ func (c *Client) fetch(w *watchdog, path string, body []byte) ([]byte, *failure)
 	defer w.stop()
 
 	// Only this makes it sure that an attempt whose time is up goes nowhere: a transport may send what it is given.
-	if err := w.ctx.Err(); err != nil {
+	if err := w.ended(); err != nil {
 		f := w.lost(err)
 		f.doubt = false
 		return nil, f
 	}
-	req, err := w.newRequest(http.MethodPost, path, bytes.NewReader(body))
-	if err != nil {
-		return nil, localFailure(err)
-	}
-	response, err := c.transport.RoundTrip(req)
+	a, err := w.ask(&message{method: http.MethodPost, path: path, body: body})
 	if err != nil {
 		f := w.lost(err)
-		f.doubt = !w.unsent.Load() && !isDialError(err)
+		f.doubt = !f.local && !w.unsent.Load() && !isDialError(err)
 		return nil, f
 	}
-	defer response.Body.Close()
-	return receive(w, response)
-}
-
-// newRequest returns one whose fate the watchdog follows.
-func (w *watchdog) newRequest(method, path string, body io.Reader) (*http.Request, error) {
-	// An attempt that never had a connection reached nobody. net/http sends a POST again by itself only
-	// if it wrote none of it (or under an Idempotency-Key header, which is therefore never set), so it
-	// is the last connection that counts. A transport that tells nothing leaves the doubt.
-	trace := &httptrace.ClientTrace{
-		GetConn:        func(string) { w.unsent.Store(true) },
-		GotConn:        func(httptrace.GotConnInfo) { w.unsent.Store(false) },
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { w.processing.Store(true); return nil },
-	}
-	req, err := newRequest(httptrace.WithClientTrace(w.ctx, trace), method, w.url+path, body)
-	if err == nil && w.asksProcessing {
-		req.Header["Prefer"] = []string{varvepb.PreferProcessing}
-	}
-	return req, err
+	defer a.close()
+	return receive(w, a)
 }
 
 func isDialError(err error) bool {
@@ -94,23 +70,10 @@ func isDialError(err error) bool {
 	return ok && op.Op == "dial"
 }
 
-func newRequest(ctx context.Context, method, url string, body io.Reader) (*http.Request, error) {
-	req, err := http.NewRequestWithContext(ctx, method, url, body)
-	if err != nil {
-		return nil, err
-	}
-	askSame(req)
-	req.Header["Accept"] = []string{varvepb.ContentType}
-	if body != nil {
-		req.Header["Content-Type"] = req.Header["Accept"]
-	}
-	return req, nil
-}
-
 // decode reads a reply into out and closes it. With a nil out, only a refusal is expected.
-func decode(w *watchdog, response *http.Response, out reply) *failure {
-	defer response.Body.Close()
-	data, f := receive(w, response)
+func decode(w *watchdog, a *incoming, out reply) *failure {
+	defer a.close()
+	data, f := receive(w, a)
 	return unmarshal(w.url, data, f, out)
 }
 
@@ -123,22 +86,26 @@ func unmarshal(gateway string, data []byte, f *failure, out reply) *failure {
 
 // receive returns the body of a success. Whatever is not Varve's own word, such as a proxy's error
 // page, says nothing about what became of the request.
-func receive(w *watchdog, response *http.Response) ([]byte, *failure) {
+func receive(w *watchdog, a *incoming) ([]byte, *failure) {
 	foreign := func() *failure {
-		return noAnswer(w.url, fmt.Errorf("its reply (%s) is not Varve's", response.Status))
+		return noAnswer(w.url, fmt.Errorf("its reply (%s) is not Varve's", a.status))
 	}
-	if !strings.HasPrefix(response.Header.Get("Content-Type"), varvepb.ContentType) || response.ContentLength > maxReplyBytes {
+	if !strings.HasPrefix(a.contentType, varvepb.ContentType) || a.length > maxReplyBytes {
 		return nil, foreign()
 	}
-	body, err := readAll(io.LimitReader(response.Body, maxReplyBytes+1), response.ContentLength)
+	var from io.Reader = a.body
+	if a.length < 0 {
+		from = io.LimitReader(from, maxReplyBytes+1)
+	}
+	body, err := readAll(from, a.length)
 	switch {
 	case err != nil:
 		return nil, w.lost(err)
 	case len(body) > maxReplyBytes:
 		return nil, foreign()
 	}
-	if w.hear(response); response.StatusCode/100 == 2 {
-		return body, hearSame(w.ctx, response)
+	if w.hear(a); a.code/100 == 2 {
+		return body, hearSame(w.parent, a)
 	}
 	var refusal varvepb.Failure
 	if refusal.UnmarshalVT(body) != nil || !isCode(refusal.GetError().GetCode()) {

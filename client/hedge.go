@@ -78,14 +78,17 @@ type hedge[T any] struct {
 // hedged makes an attempt. If the work is brief and the answer late, it makes the same attempt at another gateway too,
 // and takes the first final answer. That is safe for a write, since both bear one request ID. `drop` releases a success that is not needed.
 func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watchdog) (T, *failure), drop func(T)) (T, *failure) {
-	first, r := c.watch(ctx, to), to.of
+	r := to.of
 	if !r.brief {
-		return attempt(first)
+		return attempt(c.watch(ctx, to))
 	}
-	h, delay := &hedge[T]{}, c.pace.delay(c.config.HedgeAfter)
+	first, h, delay := c.unarmed(ctx, to), &hedge[T]{}, c.pace.delay(c.config.HedgeAfter)
+	if first.interval() <= delay {
+		first.arm()
+	}
 	first.asksProcessing = delay < processingPatience && c.gateways.listed > 1
 	timer := time.AfterFunc(delay, func() {
-		if c.awaitHedge(first, delay) {
+		if first.arm(); c.awaitHedge(first, delay) {
 			h.run(ctx, c, first, attempt)
 		}
 	})
@@ -120,7 +123,7 @@ func (c *Client) awaitHedge(first *watchdog, delay time.Duration) bool {
 	if !first.processing.Load() && c.pace.spend() {
 		return true
 	}
-	return first.asksProcessing && sleep(first.ctx, processingPatience-delay) && (!first.processing.Load() || c.pace.spend())
+	return first.asksProcessing && sleep(first.context(), processingPatience-delay) && (!first.processing.Load() || c.pace.spend())
 }
 
 func (h *hedge[T]) run(ctx context.Context, c *Client, first *watchdog, attempt func(*watchdog) (T, *failure)) {
@@ -161,7 +164,7 @@ func (h *hedge[T]) end(callOff bool) bool {
 		return false
 	}
 	if callOff {
-		h.watchdog.cancel(nil)
+		h.watchdog.cancel(context.Canceled)
 	}
 	<-h.done
 	return true

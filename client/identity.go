@@ -28,12 +28,26 @@ func (o *oneCluster) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Several first requests may be under way at once.
-	if id := response.Header[varvepb.HeaderCluster]; len(id) == 1 && !o.id.CompareAndSwap(nil, &id) && id[0] != o.known() {
+	if err := o.hear(clusterOf(response)); err != nil {
 		_ = response.Body.Close()
-		return nil, fmt.Errorf("it is of cluster %.64s, and this client speaks to %s", id[0], o.known())
+		return nil, err
 	}
 	return response, nil
+}
+
+func clusterOf(response *http.Response) string {
+	if id := response.Header[varvepb.HeaderCluster]; len(id) == 1 {
+		return id[0]
+	}
+	return ""
+}
+
+// hear takes the cluster that answered a request which named none. Several such may be under way at once.
+func (o *oneCluster) hear(id string) error {
+	if id != "" && !o.id.CompareAndSwap(nil, &[]string{id}) && id != o.known() {
+		return fmt.Errorf("it is of cluster %.64s, and this client speaks to %s", id, o.known())
+	}
+	return nil
 }
 
 func (o *oneCluster) known() string {

@@ -2,9 +2,7 @@
 
 package client
 
-import "net"
-
 // canPeek is false where only a goroutine could tell that an idle socket has been closed. There net/http makes every request.
 const canPeek = false
 
-func isQuiet(net.Conn) bool { return false }
+func isQuiet(uintptr) bool { return false }

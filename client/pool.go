@@ -1,18 +1,11 @@
 package client
 
 import (
-	"bufio"
-	"cmp"
-	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptrace"
-	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -24,158 +17,137 @@ const maxPooledBody = 64 << 10
 // pool makes small requests on the caller's goroutine, with one write each. net/http passes each through two more
 // goroutines, which costs more than all else that the client does (journal 61). Uploads are left to it.
 type pool struct {
+	// Transport has the settings, and makes the requests that do not fit the pool.
 	*http.Transport
-	// scratch holds *[]byte.
-	scratch sync.Pool
 
 	mu sync.Mutex
 	// idle has the one that was used last at its end.
 	idle []*connection
 }
 
-type connection struct {
-	net.Conn
-	// socket lies beneath any TLS.
-	socket       net.Conn
-	in           *bufio.Reader
-	scheme, host string
-	used         time.Time
+// fitsPool leaves a path that is yet to be escaped to net/http.
+func fitsPool(m *message) bool {
+	return canPeek && len(m.body) <= maxPooledBody && isPrintable(m.path) && !strings.Contains(m.path, " ")
 }
 
-func (p *pool) RoundTrip(r *http.Request) (*http.Response, error) {
-	if !canPeek || r.Body != nil && (r.GetBody == nil || r.ContentLength > maxPooledBody) || r.Header["Expect"] != nil {
-		return p.Transport.RoundTrip(r)
-	}
-	trace := httptrace.ContextClientTrace(r.Context())
-	if trace != nil && trace.GetConn != nil {
-		trace.GetConn(r.URL.Host)
-	}
-	text, _ := p.scratch.Get().(*[]byte)
-	text = cmp.Or(text, new([]byte))
-	defer p.scratch.Put(text)
-	var err error
-	if *text, err = appendRequest((*text)[:0], r); err != nil {
-		return nil, err
-	}
-	c, err := p.take(r.Context(), r.URL)
-	if err != nil {
-		return nil, err
-	}
-	if trace != nil && trace.GotConn != nil {
-		trace.GotConn(httptrace.GotConnInfo{Conn: c})
-	}
-	return p.exchange(c, r, *text, trace)
-}
-
-func appendRequest(text []byte, r *http.Request) ([]byte, error) {
-	line := func(parts ...string) {
-		for _, part := range parts {
-			text = append(text, part...)
+func (p *pool) send(w *watchdog, m *message) (*incoming, error) {
+	w.unsent.Store(true)
+	for _, f := range m.fields.all() {
+		if strings.Contains(f.value, "\r") || strings.Contains(f.value, "\n") {
+			return nil, errors.New("the header " + f.name + " holds a line break")
 		}
-		text = append(text, "\r\n"...)
 	}
-	line(r.Method, " ", r.URL.RequestURI(), " HTTP/1.1\r\nHost: ", r.URL.Host)
-	for name, values := range r.Header {
-		for _, value := range values {
-			if strings.ContainsAny(value, "\r\n") {
-				return text, errors.New("the header " + name + " holds a line break")
+	for {
+		c, err := p.take(w)
+		if err != nil {
+			return nil, err
+		}
+		a := &incoming{pooled: pooledBody{pool: p, conn: c, watchdog: w}}
+		a.body = &a.pooled
+		w.hold(c)
+		err = c.send(m)
+		if w.unsent.Store(!c.written); err == nil {
+			err = a.readHead(m.method)
+		}
+		if err == nil {
+			return a, nil
+		}
+		if a.close(); !errors.Is(err, errSpoiled) {
+			return nil, err
+		}
+	}
+}
+
+// readHead passes over interim replies.
+func (a *incoming) readHead(method string) error {
+	b := &a.pooled
+	for {
+		if _, err := b.conn.in.Peek(1); err != nil {
+			return cutShort(err)
+		}
+		if method != http.MethodHead {
+			if a.head, b.plain = readPlainHead(b.conn.in); b.plain {
+				b.left, b.ended = a.length, a.length == 0
+				return nil
 			}
-			line(name, ": ", value)
 		}
+		response, err := http.ReadResponse(b.conn.in, &http.Request{Method: method}) //nolint:bodyclose // That would read it to its end.
+		if err != nil {
+			return err
+		}
+		if response.StatusCode >= http.StatusOK {
+			a.head, b.framed, b.ended, b.last = headOf(response), response.Body, response.Body == http.NoBody, response.Close
+			return nil
+		}
+		b.watchdog.processing.Store(true)
 	}
-	if r.Method == http.MethodPost {
-		line("Content-Length: ", strconv.FormatInt(r.ContentLength, 10))
-	}
-	if line(); r.Body == nil {
-		return text, nil
-	}
-	head, size := len(text), int(r.ContentLength)
-	text = slices.Grow(text, size)[:head+size]
-	_, err := io.ReadFull(r.Body, text[head:])
-	return text, err
 }
 
-func (p *pool) exchange(c *connection, r *http.Request, text []byte, trace *httptrace.ClientTrace) (response *http.Response, err error) {
-	body := &pooledBody{pool: p, conn: c, keep: context.AfterFunc(r.Context(), func() { _ = c.socket.Close() })}
-	_, err = c.Write(text)
-	for err == nil && (response == nil || response.StatusCode < http.StatusOK) {
-		response, err = http.ReadResponse(c.in, r) //nolint:bodyclose // An interim reply has none.
-		if err == nil && response.StatusCode < http.StatusOK && trace != nil && trace.Got1xxResponse != nil {
-			err = trace.Got1xxResponse(response.StatusCode, nil)
-		}
+func cutShort(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
 	}
-	if err != nil {
-		_ = body.Close()
-		return nil, err
-	}
-	body.Reader, body.ended, body.last = response.Body, response.Body == http.NoBody, response.Close
-	response.Body = body
-	return response, nil
+	return err
 }
 
 // pooledBody gives its connection back if it is closed at its end.
 type pooledBody struct {
-	io.Reader
-	pool *pool
-	conn *connection
-	// keep reports whether the context has left the connection open, and will.
-	keep        func() bool
-	ended, last bool
+	pool     *pool
+	conn     *connection
+	watchdog *watchdog
+	// A plain body has so many bytes left. Any other is framed by net/http.
+	left               int64
+	framed             io.Reader
+	plain, ended, last bool
 }
 
-func (b *pooledBody) Read(into []byte) (int, error) {
-	if b.conn == nil {
+func (b *pooledBody) Read(into []byte) (n int, err error) {
+	switch {
+	case b.conn == nil:
 		return 0, net.ErrClosed
+	case !b.plain:
+		n, err = b.framed.Read(into)
+	case b.left > 0:
+		n, err = b.conn.in.Read(into[:min(int64(len(into)), b.left)])
+		b.left, err = b.left-int64(n), cutShort(err)
 	}
-	n, err := b.Reader.Read(into)
-	b.ended = err == io.EOF
+	if b.plain && b.left == 0 {
+		err = io.EOF
+	}
+	b.ended = err == io.EOF //nolint:errorlint // A wrapped one is not the end of the body.
 	return n, err
 }
+
+// arrived reports whether the next Read is sure not to wait.
+func (b *pooledBody) arrived() bool { return b.plain && b.conn != nil && b.conn.in.Buffered() > 0 }
 
 func (b *pooledBody) Close() error {
 	c := b.conn
 	if b.conn = nil; c == nil {
 		return nil
 	}
-	if b.keep() && b.ended && !b.last && c.in.Buffered() == 0 {
+	if b.watchdog.release() && b.ended && !b.last && c.in.Buffered() == 0 {
 		b.pool.put(c)
 		return nil
 	}
 	return c.socket.Close()
 }
 
-// take passes over connections that the gateway has closed, since a request written into one would be in doubt.
-func (p *pool) take(ctx context.Context, to *url.URL) (*connection, error) {
-	for c := p.takeIdle(to); c != nil; c = p.takeIdle(to) {
-		if time.Since(c.used) < p.IdleConnTimeout && isQuiet(c.socket) {
+func (p *pool) take(w *watchdog) (*connection, error) {
+	for c := p.takeIdle(w.url); c != nil; c = p.takeIdle(w.url) {
+		if time.Since(c.used) < p.IdleConnTimeout {
 			return c, nil
 		}
 		_ = c.socket.Close()
 	}
-	socket, err := p.DialContext(ctx, "tcp", net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
-	if err != nil {
-		return nil, err
-	}
-	c := &connection{Conn: socket, socket: socket, scheme: to.Scheme, host: to.Host}
-	if to.Scheme == "https" {
-		config := p.TLSClientConfig.Clone()
-		config.ServerName = to.Hostname()
-		secured := tls.Client(socket, config)
-		if err := secured.HandshakeContext(ctx); err != nil {
-			_ = socket.Close()
-			return nil, err
-		}
-		c.Conn = secured
-	}
-	c.in = bufio.NewReader(c.Conn)
-	return c, nil
+	return dial(w.context(), p.Transport, w.url)
 }
 
-func (p *pool) takeIdle(to *url.URL) *connection {
+func (p *pool) takeIdle(gateway string) *connection {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, c := range slices.Backward(p.idle) {
-		if c.host == to.Host && c.scheme == to.Scheme {
+		if c.gateway == gateway {
 			p.idle = slices.Delete(p.idle, i, i+1)
 			return c
 		}

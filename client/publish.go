@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -125,7 +126,9 @@ func (c *Client) publish(ctx context.Context, to Address, changes []Change, opti
 		return c.commitSmall(ctx, to, changes, &options)
 	}
 	optionBytes := len(options.Message) + len(options.Key) + len(options.Author) + commitPartBytes
-	body, err := appendChanges(make([]byte, 0, int(bodyBytes)+optionBytes), changes)
+	buffer := recycle.Get(int(bodyBytes) + optionBytes)
+	defer recycle.Put(buffer)
+	body, err := appendChanges(buffer[:0], changes)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -156,10 +159,7 @@ func (c *Client) publishSmall(ctx context.Context, to Address, changes []byte, o
 	}
 	w := write{client: c, namespace: to.Namespace, advice: options.advice(to), brief: len(changes) <= briefBytes}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
-		body := appendPart(changes, commitPart(options.encode(id)))
-		// net/http may still be reading this body after a refusal, so a later attempt must append to a copy.
-		changes = slices.Clip(changes)
-		return c.post(ctx, gateway, path, body, out)
+		return c.post(ctx, gateway, path, appendPart(changes, commitPart(options.encode(id))), out)
 	}
 	return w.run(ctx)
 }

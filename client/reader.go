@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // ReadOptions pick the part of a file to read. The zero value reads all of it.
@@ -65,10 +64,11 @@ type Reader struct {
 	retrier *retrier
 
 	watchdog *watchdog
-	body     io.ReadCloser
-	// done counts the bytes handed over, and connectedAt is what it was when body was opened.
+	answer   *incoming
+	// done counts the bytes handed over, and connectedAt is what it was when the answer came.
 	done, connectedAt int64
 	err               error
+	closed            bool
 }
 
 // Open starts to read a file. The gateway verifies what it sends; OpenVerified does not take its word.
@@ -112,12 +112,17 @@ func (c *Client) Read(ctx context.Context, file Address, options ReadOptions) ([
 
 // Read returns io.EOF only after the last byte that was asked for.
 func (r *Reader) Read(p []byte) (int, error) {
+	if r.closed && r.err == nil {
+		r.err = invalid("the reader of %s is closed", r.address)
+	}
 	for r.err == nil {
 		if r.done == r.Length {
 			return 0, io.EOF
 		}
-		r.watchdog.wait()
-		n, err := r.body.Read(p[:min(int64(len(p)), r.Length-r.done)])
+		if !r.answer.pooled.arrived() {
+			r.watchdog.wait()
+		}
+		n, err := r.answer.body.Read(p[:min(int64(len(p)), r.Length-r.done)])
 		r.watchdog.rest()
 		r.done += int64(n)
 		if n > 0 || err == nil {
@@ -131,17 +136,15 @@ func (r *Reader) Read(p []byte) (int, error) {
 // Close releases the connection.
 func (r *Reader) Close() error {
 	r.disconnect()
-	if r.err == nil {
-		r.err = invalid("the reader of %s is closed", r.address)
-	}
+	r.closed = true
 	return nil
 }
 
 func (r *Reader) disconnect() {
-	if r.body != nil {
-		_ = r.body.Close()
+	if r.answer != nil {
+		r.answer.close()
 		r.watchdog.stop()
-		r.body = nil
+		r.answer = nil
 	}
 }
 
@@ -193,12 +196,12 @@ func (r *Reader) reconnect(gateway route) *failure {
 // opened is a reply whose body is yet to be read.
 type opened struct {
 	watchdog *watchdog
-	body     io.ReadCloser
+	answer   *incoming
 	info     Info
 }
 
 func (o opened) close() {
-	_ = o.body.Close()
+	o.answer.close()
 	o.watchdog.stop()
 }
 
@@ -207,61 +210,56 @@ func (r *Reader) connect(gateway route, options ReadOptions) (Info, *failure) {
 		if r.large {
 			w.relax(1, 2)
 		}
-		body, info, f := r.get(w, options)
+		a, info, f := r.get(w, options)
 		if w.rest(); f != nil {
 			w.stop()
 		}
-		return opened{w, body, info}, f
+		return opened{w, a, info}, f
 	}, opened.close)
 	if f == nil {
-		r.watchdog, r.body, r.connectedAt = o.watchdog, o.body, r.done
+		r.watchdog, r.answer, r.connectedAt = o.watchdog, o.answer, r.done
 	}
 	return o.info, f
 }
 
-func (r *Reader) get(w *watchdog, options ReadOptions) (io.ReadCloser, Info, *failure) {
+func (r *Reader) get(w *watchdog, options ReadOptions) (*incoming, Info, *failure) {
 	path := url.URL{Path: "/v1/files/" + r.address.host() + "/" + r.address.Path}
-	req, err := w.newRequest(http.MethodGet, path.EscapedPath(), nil)
-	if err != nil {
-		return nil, Info{}, localFailure(err)
+	m := message{method: http.MethodGet, path: path.EscapedPath()}
+	if m.fields.add("Range", options.header()); options.IfMatch != "" {
+		m.fields.add("If-Match", `"`+options.IfMatch+`"`)
 	}
-	if header := options.header(); header != "" {
-		req.Header.Set("Range", header)
-	}
-	if options.IfMatch != "" {
-		req.Header.Set("If-Match", `"`+options.IfMatch+`"`)
-	}
-	response, err := r.client.transport.RoundTrip(req)
+	a, err := w.ask(&m)
 	if err != nil {
 		return nil, Info{}, w.lost(err)
 	}
-	if response.StatusCode/100 != 2 {
-		return nil, Info{}, decode(w, response, nil)
+	if a.code/100 != 2 {
+		return nil, Info{}, decode(w, a, nil)
 	}
-	w.hear(response)
-	if f := hearSame(w.ctx, response); f != nil {
-		_ = response.Body.Close()
+	w.hear(a)
+	if f := hearSame(w.parent, a); f != nil {
+		a.close()
 		return nil, Info{}, f
 	}
-	info, err := parseInfo(response, options)
+	info, err := parseInfo(&a.head, options)
 	if err != nil {
-		_ = response.Body.Close()
+		a.close()
 		return nil, Info{}, noAnswer(w.url, err)
 	}
 	info.Path = r.address.Path
-	return response.Body, info, nil
+	return a, info, nil
 }
 
 // parseInfo reads the headers of a file, and checks that they announce the very bytes that were asked for.
-func parseInfo(response *http.Response, asked ReadOptions) (Info, error) {
-	h := response.Header
-	info := Info{Length: response.ContentLength}
-	info.Size, info.ContentType, info.ETag = info.Length, h.Get("Content-Type"), strings.Trim(h.Get("Etag"), `"`)
+func parseInfo(h *head, asked ReadOptions) (Info, error) {
+	info := Info{Length: h.length}
+	info.Size, info.ContentType, info.ETag = info.Length, h.contentType, strings.Trim(h.etag, `"`)
 	var atErr, versionErr, rangeErr error
-	info.At, atErr = strconv.ParseUint(h.Get(varvepb.HeaderAt), 10, 64)
-	info.Version, versionErr = strconv.ParseUint(h.Get(varvepb.HeaderVersion), 10, 64)
-	if response.StatusCode == http.StatusPartialContent {
-		_, rangeErr = fmt.Sscanf(h.Get("Content-Range"), "bytes %d-%d/%d", &info.Offset, new(int64), &info.Size)
+	info.At, atErr = strconv.ParseUint(h.at, 10, 64)
+	info.Version, versionErr = strconv.ParseUint(h.version, 10, 64)
+	if h.code == http.StatusPartialContent {
+		var offset, size int64
+		_, rangeErr = fmt.Sscanf(h.contentRange, "bytes %d-%d/%d", &offset, new(int64), &size)
+		info.Offset, info.Size = offset, size
 	}
 	if atErr != nil || versionErr != nil || rangeErr != nil || info.Length < 0 {
 		return Info{}, errors.New("its reply lacks the headers of a Varve file")
@@ -279,11 +277,11 @@ func parseInfo(response *http.Response, asked ReadOptions) (Info, error) {
 		return Info{}, errors.New("it sent another range than was asked for")
 	}
 
-	if modified, err := http.ParseTime(h.Get("Last-Modified")); err == nil {
+	if modified, err := http.ParseTime(h.modified); err == nil {
 		info.Modified = modified
 	}
-	if encoded := h.Get(varvepb.HeaderMetadata); encoded != "" {
-		values, err := url.ParseQuery(encoded)
+	if h.metadata != "" {
+		values, err := url.ParseQuery(h.metadata)
 		if err != nil {
 			return Info{}, fmt.Errorf("its metadata is malformed: %w", err)
 		}

@@ -3,10 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"time"
-
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const (
@@ -72,9 +69,9 @@ type route struct {
 }
 
 // hear notes which gateways a reply names for the namespace.
-func (to route) hear(response *http.Response) {
-	if named := response.Header[varvepb.HeaderGateways]; len(named) > 0 && to.of.namespace != "" {
-		to.of.gateways.hear(to.of.namespace, named[0])
+func (to route) hear(a *incoming) {
+	if a.namesGateways && to.of.namespace != "" {
+		to.of.gateways.hear(to.of.namespace, a.gateways)
 	}
 }
 

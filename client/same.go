@@ -2,13 +2,11 @@ package client
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 type sameKey struct{}
@@ -29,24 +27,24 @@ func WithSameNamespaces(ctx context.Context, known ...string) context.Context {
 	return context.WithValue(ctx, sameKey{}, &sameNamespaces{seen: slices.Clone(known)})
 }
 
-// askSame has a request name the namespaces that its work has read.
-func askSame(req *http.Request) {
-	if same, is := req.Context().Value(sameKey{}).(*sameNamespaces); is {
-		same.mu.Lock()
-		defer same.mu.Unlock()
-		if len(same.seen) > 0 {
-			req.Header.Set(varvepb.HeaderNamespace, strings.Join(same.seen, " "))
-		}
+// askSame returns the header by which a request names the namespaces that its work has read.
+func askSame(ctx context.Context) string {
+	same, is := ctx.Value(sameKey{}).(*sameNamespaces)
+	if !is {
+		return ""
 	}
+	same.mu.Lock()
+	defer same.mu.Unlock()
+	return strings.Join(same.seen, " ")
 }
 
 // hearSame notes the namespace that a reply is about. It may be another if two first requests were under way at once.
-func hearSame(ctx context.Context, response *http.Response) *failure {
+func hearSame(ctx context.Context, a *incoming) *failure {
 	same, is := ctx.Value(sameKey{}).(*sameNamespaces)
 	if !is {
 		return nil
 	}
-	if err := same.hear(response.Header.Get(varvepb.HeaderNamespace)); err != nil {
+	if err := same.hear(a.namespace); err != nil {
 		return localFailure(err)
 	}
 	return nil

@@ -84,10 +84,13 @@ func (u *upload) run(ctx context.Context) (Outcome, error) {
 func (u *upload) attempt(ctx context.Context, gateway route, k clock, out *varvepb.Outcome) (sent, *failure) {
 	w := u.client.watch(ctx, gateway)
 	defer w.stop()
+	attempt := w.context()
 	body := newUploadBody(w, u.changes, u.known, u.options.Progress, func() *varvepb.CommitOptions {
-		return u.options.encode(u.freshen(w.ctx, k).mint())
+		return u.options.encode(u.freshen(attempt, k).mint())
 	})
-	req, err := newRequest(w.ctx, http.MethodPost, gateway.url+u.path(), body)
+	var usual fields
+	usual.addUsual(ctx, http.MethodPost)
+	req, err := newRequest(attempt, http.MethodPost, gateway.url+u.path(), body, usual.all()...)
 	if err != nil {
 		return sent{}, localFailure(err)
 	}
@@ -98,10 +101,10 @@ func (u *upload) attempt(ctx context.Context, gateway route, k clock, out *varve
 	}
 
 	var f *failure
-	if response, err := u.client.transport.RoundTrip(req); err != nil {
+	if a, err := incomingOf(u.client.transport.RoundTrip(req)); err != nil { //nolint:bodyclose // It is the answer's.
 		f = w.lost(err)
 	} else {
-		f = decode(w, response, out)
+		f = decode(w, a, out)
 	}
 	s := body.seal()
 	switch {

@@ -51,7 +51,7 @@ func newUploadBody(w *watchdog, changes []Change, known skips, progress func(int
 	b := &uploadBody{watchdog: w, changes: changes, known: known, progress: progress, commit: commit}
 	b.pipe, b.into = io.Pipe()
 	// net/http does not return while it is inside Read.
-	context.AfterFunc(w.ctx, func() { _ = b.Close() })
+	context.AfterFunc(w.context(), func() { _ = b.Close() })
 	return b
 }
 

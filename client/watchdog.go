@@ -12,13 +12,13 @@ import (
 // watchdog ends an attempt whose gateway has gone quiet. No one time-out could do that well: a paused
 // gateway should be left soon, but leaving one that is about to refuse turns "unavailable" into "unknown".
 // So after a short wait it asks, on another connection, whether the gateway is alive at all.
+//
+// Most attempts are over in milliseconds, so it makes its context and its timer only when they are needed.
 type watchdog struct {
 	route
-	// ctx is the attempt's own context.
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	transport http.RoundTripper
-	timer     *time.Timer
+	client *Client
+	// parent is the operation's context.
+	parent context.Context
 	// unsent says that the request has had no connection, and processing that the gateway has said it is at work on it.
 	unsent, processing atomic.Bool
 	asksProcessing     bool
@@ -27,17 +27,102 @@ type watchdog struct {
 	silence, answer time.Duration
 	// since is when the present wait began, and zero while it is not the gateway that is waited for.
 	since time.Time
+	timer *time.Timer
+	// cause is set once the attempt has been cancelled, which ends its context and closes the connection that it holds.
+	cause     error
+	ctx       context.Context
+	cancelCtx context.CancelCauseFunc
+	held      *connection
+	// unhook reports whether the parent has left that connection open, and will.
+	unhook func() bool
 }
 
 // watch starts the wait for a gateway. The caller must call stop.
 func (c *Client) watch(ctx context.Context, gateway route) *watchdog {
-	w := &watchdog{transport: c.transport, route: gateway, silence: c.config.SilenceTimeout, answer: c.config.AnswerTimeout}
-	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	w := c.unarmed(ctx, gateway)
+	w.arm()
+	return w
+}
+
+// unarmed is watch for a caller that will call arm before the first interval is over.
+func (c *Client) unarmed(ctx context.Context, gateway route) *watchdog {
+	return &watchdog{route: gateway, client: c, parent: ctx, silence: c.config.SilenceTimeout, answer: c.config.AnswerTimeout, since: time.Now()}
+}
+
+func (w *watchdog) arm() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.since = time.Now()
-	w.timer = time.AfterFunc(w.interval(), w.check)
-	return w
+	if w.timer == nil && !w.since.IsZero() {
+		w.checkIn(w.interval() - time.Since(w.since))
+	}
+}
+
+func (w *watchdog) checkIn(d time.Duration) {
+	if w.timer == nil {
+		w.timer = time.AfterFunc(d, w.check)
+	} else {
+		w.timer.Reset(d)
+	}
+}
+
+// context returns the attempt's own.
+func (w *watchdog) context() context.Context {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ctx == nil {
+		if w.ctx, w.cancelCtx = context.WithCancelCause(w.parent); w.cause != nil {
+			w.cancelCtx(w.cause)
+		}
+	}
+	return w.ctx
+}
+
+func (w *watchdog) cancel(cause error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.cancelLocked(cause)
+}
+
+func (w *watchdog) cancelLocked(cause error) {
+	if w.cause != nil {
+		return
+	}
+	if w.cause = context.Cause(w.parent); w.cause == nil {
+		w.cause = cause
+	}
+	if w.ctx != nil {
+		w.cancelCtx(w.cause)
+	}
+	if w.held != nil {
+		w.held.interrupt()
+	}
+}
+
+// ended returns why the attempt is over, or nil.
+func (w *watchdog) ended() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.cause != nil {
+		return w.cause
+	}
+	return context.Cause(w.parent)
+}
+
+// hold has the end of the attempt close a connection, until release.
+func (w *watchdog) hold(c *connection) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.held, w.unhook = c, context.AfterFunc(w.parent, c.interrupt); w.cause != nil {
+		c.interrupt()
+	}
+}
+
+// release reports whether the connection has been left open.
+func (w *watchdog) release() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.held = nil
+	return w.unhook() && w.cause == nil
 }
 
 func (w *watchdog) interval() time.Duration { return min(w.silence/2, w.answer) }
@@ -55,20 +140,21 @@ func (w *watchdog) wait() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.since = time.Now()
-	w.timer.Reset(w.interval())
+	w.checkIn(w.interval())
 }
 
 // rest suspends the wait, so that a slow caller is not held against the gateway.
 func (w *watchdog) rest() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.since = time.Time{}
-	w.timer.Stop()
+	if w.since = (time.Time{}); w.timer != nil {
+		w.timer.Stop()
+	}
 }
 
 func (w *watchdog) stop() {
 	w.rest()
-	w.cancel(nil)
+	w.cancel(context.Canceled)
 }
 
 func (w *watchdog) check() {
@@ -78,40 +164,38 @@ func (w *watchdog) check() {
 	if since.IsZero() {
 		return
 	}
-	alive := probe(w.ctx, w.transport, w.url, timeout)
+	alive := w.client.probe(w.context(), w.url, timeout)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
 	case !w.since.Equal(since) || w.ctx.Err() != nil:
 	case !alive:
-		w.cancel(errors.New("it shows no sign of life"))
+		w.cancelLocked(errors.New("it shows no sign of life"))
 	case time.Since(since) >= w.answer:
-		w.cancel(errors.New("it is alive, but has stalled"))
+		w.cancelLocked(errors.New("it is alive, but has stalled"))
 	default:
 		w.timer.Reset(w.interval())
 	}
 }
 
 // probe reports whether the gateway answers anything at all.
-func probe(ctx context.Context, transport http.RoundTripper, gateway string, timeout time.Duration) bool {
+func (c *Client) probe(ctx context.Context, gateway string, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, gateway+"/v1/", nil)
-	if err != nil {
-		return false
+	a, err := c.unarmed(ctx, route{url: gateway}).send(&message{method: http.MethodHead, path: "/v1/"})
+	if err == nil {
+		a.close()
 	}
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return false
-	}
-	_ = response.Body.Close()
-	return true
+	return err == nil
 }
 
 // lost describes an exchange that ended without an answer.
 func (w *watchdog) lost(err error) *failure {
-	if cause := context.Cause(w.ctx); cause != nil {
+	if local, is := errors.AsType[unsendable](err); is {
+		return localFailure(local.error)
+	}
+	if cause := w.ended(); cause != nil {
 		err = cause
 	}
 	if f := distrust(w.url, err); f != nil {
