@@ -59,10 +59,10 @@ func dial(ctx context.Context, like *http.Transport, gateway string) (*connectio
 		_ = socket.Close()
 		return nil, err
 	}
-	if c.Conn = direct(socket, c.raw); to.Scheme == "https" {
+	if to.Scheme == "https" {
 		config := like.TLSClientConfig.Clone()
 		config.ServerName = to.Hostname()
-		secured := tls.Client(c.Conn, config)
+		secured := tls.Client(socket, config)
 		if err := secured.HandshakeContext(ctx); err != nil {
 			_ = socket.Close()
 			return nil, err

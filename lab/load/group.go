@@ -42,7 +42,6 @@ type job struct {
 	local, global int
 	conn          target.Conn
 	random        *rand.Rand
-	limiter       limiter
 }
 
 // jobsOf returns the numbers of the jobs of a group that one part runs.

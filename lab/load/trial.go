@@ -128,7 +128,7 @@ func (t *trial) connect(ctx context.Context, load float64) error {
 func (t *trial) disconnect() {
 	for _, g := range t.groups {
 		for _, j := range g.jobs {
-			if j.limiter.close(); j.conn != nil {
+			if j.conn != nil {
 				j.conn.Close()
 			}
 		}

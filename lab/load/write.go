@@ -115,8 +115,8 @@ func (o *operation) commit(ctx context.Context, commit *ledger.Commit, request *
 }
 
 func (o *operation) send(ctx context.Context, request *target.Commit) (target.Outcome, error) {
-	ctx = o.limiter.begin(ctx, o.timeout(request.Bytes()))
-	defer o.limiter.end()
+	ctx, cancel := context.WithTimeout(ctx, o.timeout(request.Bytes()))
+	defer cancel()
 	return o.conn.Commit(ctx, request)
 }
 
