@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // The gateway dies after the seal. With `restart`, so does the replica's node.
@@ -40,6 +41,10 @@ func TestASealedNamespaceLeavesTheDirectoryWithoutItsGateway(t *testing.T) {
 			check(settings, err)
 			client, create := route.NewClient(mesh.Net(2), maps), &clusterpb.CreateNamespace{Id: 7, Name: "tiles", Settings: settings}
 			check(client.Root(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}))
+			put := &pb.Change{Change: &varvepb.Change{Path: "a", Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}}
+			id := &varvepb.RequestId{Nonce: make([]byte, namespace.NonceBytes)}
+			commit := &pb.Command{Request: id, Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{put}}}}
+			check(client.Propose(t.Context(), maps.Map().NamespaceByID(7), commit, new(route.Doubt)))
 			sealed, err := client.Propose(t.Context(), maps.Map().NamespaceByID(7), &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{}}}, new(route.Doubt))
 			if check(sealed, err); restart {
 				check(nil, s.Close())
@@ -54,6 +59,11 @@ func TestASealedNamespaceLeavesTheDirectoryWithoutItsGateway(t *testing.T) {
 			}
 			if tombstone := maps.Map().NamespaceByID(7).Tombstone; tombstone.SealIndex != sealed.Header.SealIndex || tombstone.NameRetired {
 				t.Errorf("the tombstone is %v, and the seal at %d", tombstone, sealed.Header.SealIndex)
+			}
+			create.Id, create.Reuse = 8, true
+			check(route.NewClient(config.Net, maps).Root(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}))
+			if origin := maps.Map().NamespaceByID(8).GetOrigin(); origin != 2 {
+				t.Errorf("it ended at version %d, and its successor begins at %d", sealed.Header.Head, origin)
 			}
 		})
 	}
