@@ -18,7 +18,7 @@ class DeathFault(MachineFault):
         return spaces, self.admin.insist("Status")["root_replicas"]
 
     def outlive(self, candidates, with_old_disk, strike):
-        """Draws the dead from `candidates`. `strike` ends them, and returns the nodes that it has stopped besides. Only those start again.
+        """Draws the dead from `candidates`. `strike` ends them, and returns the nodes that it has stopped besides. Only those start again, and later some restart once more.
 
         The root always keeps a majority of its disks, since without it a node that has restarted trusts no key.
         """
@@ -36,13 +36,17 @@ class DeathFault(MachineFault):
         for node in {*restarted, *old} - {*dead}:
             node.start()
         bound = [ns for ns, voters in spaces.items() if lacks(voters, dead + old) <= 1]
-        took = self.must_serve(bound, dead + old, root_too=lacks(root, dead + old) <= 1)
-        time.sleep(self.rng.choice([0, 5, 13]))
+        serve = functools.partial(self.must_serve, bound, dead + old, root_too=lacks(root, dead + old) <= 1)
+        first = serve()
+        time.sleep(self.rng.random() * 9)  # The dead are being replaced meanwhile, as voters and as notaries.
+        for node in {*self.stop_some(dead)} - {*dead}:
+            node.start()
+        second = serve()
         # Where the loss of their disks is within what is promised, nothing that they held ever returns.
         if for_good := not old and len({node.zone for node in dead}) == 1 and (len(dead) == 1 or dead[0].zone in self.spare):
             for node in dead:
                 self.lose_disk(node, old=False)
-        return f"{dead} stayed dead{', and lost their disks' * for_good}{f', {old} came back as {how}' * bool(old)}; {bound} were probed for {took:.0f} s"
+        return f"{dead} stayed dead{', and lost their disks' * for_good}{f', {old} came back as {how}' * bool(old)}; {bound} were probed for {first:.0f} s and {second:.0f} s"
 
     def must_serve(self, spaces, out, root_too):
         """Each of these groups must commit and give a fresh answer. Bytes must go in and come out too, if the nodes that are out leave enough stores."""
@@ -60,9 +64,9 @@ class DeathFault(MachineFault):
         together(*[functools.partial(self.run.probe, "P127", node, *ask, SERVE_WITHIN) for node in self.gateways_but(out, 2) for ask in asks])
         return time.monotonic() - began
 
-    def restart_some(self, near):
-        """Stops one of these nodes, all of them, or every node, at once or once the dead are marked down."""
-        time.sleep(self.rng.choice([0, 1, 5, 13]))
+    def stop_some(self, dead):
+        """Stops one of the voters that are left, all of them, or every node."""
+        near = [node for node in self.group if node not in dead]
         nodes = self.rng.choice([[self.rng.choice(near)], near, self.everyone])
         stop(nodes, self.rng.choice([SIGKILL, SIGTERM]))
         return nodes
@@ -79,7 +83,8 @@ class DeathFault(MachineFault):
         """Some nodes die, and voters that are left then restart."""
         def strike(dead):
             self.cut_power(dead)
-            return self.restart_some([node for node in self.group if node not in dead])
+            time.sleep(self.rng.choice([0, 1, 4]))  # They may be marked down, but have not been replaced.
+            return self.stop_some(dead)
         return self.outlive(candidates, with_old_disk, strike)
 
     def each_voter(self):
