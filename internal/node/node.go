@@ -212,6 +212,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	}
 	running.disks = []*watchedFS{n.storeFS, n.metaFS}
 	running.guard = access.New(n.authority, parts.Maps, parts.Meta)
+	running.guard.AfterRestart(n.witness.Informed)
 	n.startRepair(running)
 	if n.record.Gateway {
 		door := gateway.New(gateway.Config{

@@ -220,6 +220,34 @@ class RareFault(Fault):
             smith.try_revoked(key, since, node, connected=True)
         return "an image" if old else "a cut"
 
+    @fault
+    def old_and_alone_after_revoking(self):
+        """A gateway confirms a revocation, and goes back to an image from before, behind a cut. It reaches one namespace's leader before any other node."""
+        smith = Locksmith(self.run)
+        leader = self.run.nodes[Client(self.run, "keep").insist("GetNamespace")["leader"]]
+        node, key = self.rng.choice(self.net.rest([leader])), smith.new_key()
+        smith.read(key, "keep", node)
+        time.sleep(2)  # until its map is on its disk
+        node.take_image()
+        if smith.revoke(key)["code"] != "ok":
+            return "the revocation was not confirmed"
+        node.stop()
+        self.net.cut([node])
+        self.lose_disk(node, old=True)
+        node.start()
+
+        def ask():
+            for _ in tries(12, .1):
+                smith.expect("P101", "a confirmed revocation outlasts an old disk behind a cut", smith.read(key, "keep", node), "denied")
+
+        def mend():
+            time.sleep(3)
+            self.net.nft("flush chain ip varve cut\n" + self.net.between([node], self.net.rest([node, leader])))
+            time.sleep(6)
+            self.run.mend()
+        together(mend, *[ask] * 6)
+        return f"{node}"
+
     # Uploads
 
     @fault

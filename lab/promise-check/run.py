@@ -189,7 +189,7 @@ class Run:
     def fault(self, kind, rng):
         """Plays one fault, ends it, and returns whether the cluster became whole again."""
         time.sleep(1)
-        needs_three = kind in ("forget_commits", "wipe_and_crash", "failed_rm", "clone_paused", "majority_unmounted", "away_and_restarted")  # voters
+        needs_three = kind in ("forget_commits", "wipe_and_crash", "failed_rm", "clone_paused", "majority_unmounted", "away_and_restarted", "restart_beside_dead")  # voters
         ns = rng.choice(BUSY[:2] if needs_three else BUSY + ["bulk"] * kind.startswith(("kill", "cut", "storm", "flap")))
         reader, size = Client(self, ns), 5 if ns == "stripe" else 3
         any(len((info := reader.insist("GetNamespace"))["replicas"]) == size and info["leader"] in info["replicas"] for _ in tries(30))

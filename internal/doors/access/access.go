@@ -56,6 +56,13 @@ func New(authority *trust.Authority, maps *cluster.Cache, root RootGroup) *Guard
 	return &Guard{authority: authority, maps: maps, root: root, news: news{root: root, started: time.Now()}}
 }
 
+// AfterRestart has the guard open no namespace until the root has answered, or `informed` says that the map is as new as other nodes'.
+// It must come before the first request.
+func (g *Guard) AfterRestart(informed func() bool) {
+	g.news.informed = informed
+	g.news.uninformed.Store(!g.Open())
+}
+
 // Open reports whether the node runs without a token. There are then no secrets to check, and everyone may do anything.
 func (g *Guard) Open() bool { return g.authority == nil }
 
@@ -101,6 +108,13 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 	}
 	g.news.keepUp(ctx)
 	key := keyIn(g.maps.Map(), accessKey)
+	// An admin may still ask a node that is alone what is wrong.
+	if key != nil && !key.Revoked && !key.Admin && accessKey != cluster.Anonymous && g.news.uninformed.Load() {
+		if err := g.news.awaitInformed(ctx); err != nil {
+			return Caller{}, err
+		}
+		key = keyIn(g.maps.Map(), accessKey)
+	}
 	if key == nil {
 		heard := g.news.catchUp(ctx)
 		if key = keyIn(g.maps.Map(), accessKey); key == nil && !heard {
@@ -179,6 +193,9 @@ func (g *Guard) Public(namespace string) bool { return g.maps.Map().Public(names
 // May returns nil if the caller has a right in a namespace. A refusal is the same whether or not that exists.
 // A door asks before it takes a body, and again at the end of a long one.
 func (c Caller) May(ctx context.Context, right Right, namespace string) error {
+	if err := c.guard.news.awaitInformed(ctx); err != nil {
+		return err
+	}
 	if c.is(ctx, right, func() bool { return c.Has(right, namespace) || right == Read && c.Sees(namespace) }) {
 		return nil
 	}

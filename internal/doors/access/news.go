@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	refusalPatience = 2 * time.Second
 	// askGap bounds the work that refused requests can make for the root.
 	askGap = 100 * time.Millisecond
+	// informedPoll is how often a request looks whether a node that has just started has heard from another.
+	informedPoll = 10 * time.Millisecond
 )
 
 // news brings this node's map up to the root's, with one question under way at a time.
@@ -27,6 +31,9 @@ type news struct {
 	started time.Time
 	// askedAt is when the last question that has ended began, or nil.
 	askedAt atomic.Pointer[time.Time]
+	// uninformed is set from a start until the root has answered or `informed` has said yes.
+	uninformed atomic.Bool
+	informed   func() bool
 
 	mu sync.Mutex
 	// current is under way, and next begins once it has ended. Either may be nil.
@@ -62,6 +69,20 @@ func (n *news) keepUp(ctx context.Context) {
 	}
 }
 
+// awaitInformed refuses while the map is only what the node's disk had, which may be an old image.
+func (n *news) awaitInformed(ctx context.Context) error {
+	if !n.uninformed.Load() {
+		return nil
+	}
+	for began := time.Now(); n.uninformed.Load() && !n.informed(); time.Sleep(informedPoll) {
+		if ctx.Err() != nil || time.Since(began) > refusalPatience {
+			return errs.New(errs.Unavailable, "this node has restarted, and has not yet heard from any other which keys and rights still hold")
+		}
+	}
+	n.uninformed.Store(false)
+	return nil
+}
+
 // catchUp reports whether the map now holds all that the root had done when it was called.
 func (n *news) catchUp(ctx context.Context) bool {
 	n.mu.Lock()
@@ -85,7 +106,9 @@ func (n *news) begin(q *question) {
 		ctx, cancel := context.WithTimeout(context.Background(), refusalPatience)
 		defer cancel()
 		_, err := n.root.Refresh(ctx)
-		q.answered = err == nil
+		if q.answered = err == nil; q.answered {
+			n.uninformed.Store(false)
+		}
 		n.askedAt.Store(&q.began)
 		close(q.ended)
 		time.Sleep(askGap - time.Since(q.began))

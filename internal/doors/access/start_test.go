@@ -34,3 +34,38 @@ func TestAGatewayThatStartsOnAnOldMapTakesNoRevokedKeyWhileTheRootAnswers(t *tes
 		wantCode(t, err, errs.Denied)
 	})
 }
+
+// goneRoot never answers.
+type goneRoot struct{ *farRoot }
+
+func (goneRoot) Refresh(ctx context.Context) (uint32, error) {
+	<-ctx.Done()
+	return 0, ctx.Err()
+}
+
+func TestAGatewayThatStartsAloneOpensNoNamespaceUntilItHasHeardFromAnotherNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		authority, err := trust.NewAuthority(trust.NewToken())
+		wantCode(t, err, "")
+		root := &farRoot{truth: cluster.NewCache(), gateway: cluster.NewCache()}
+		root.put(writerOf("tiles"))
+		root.put(&clusterpb.Key{AccessKey: "A", Name: "operator", Admin: true})
+		root.gateway.Merge(root.truth.Map().Since(0))
+		root.put(&clusterpb.Key{AccessKey: "K", Name: "lab", Revoked: true})
+		guard := New(authority, root.gateway, goneRoot{root})
+		guard.AfterRestart(func() bool { return root.gateway.Map().Epoch() == root.truth.Map().Epoch() })
+
+		_, err = guard.Caller(t.Context(), "K")
+		wantCode(t, err, errs.Unavailable)
+		admin, err := guard.Caller(t.Context(), "A")
+		wantCode(t, err, "")
+		wantCode(t, admin.MayOperate(), "")
+		wantCode(t, admin.May(t.Context(), Read, "tiles"), errs.Unavailable)
+
+		time.AfterFunc(time.Second, func() { root.gateway.Merge(root.truth.Map().Since(0)) })
+		_, err = guard.Caller(t.Context(), "K")
+		wantCode(t, err, errs.Denied)
+		wantCode(t, admin.May(t.Context(), Read, "tiles"), "")
+	})
+}
