@@ -15,6 +15,27 @@ There are three faults: a power cut of all that leaves one to three dead, a rest
 A group that lacks one disk at most must commit and give a fresh answer through two gateways within a minute. One that lacks two may wait, and the ledger judges what it says.
 Bytes must go in and out too, unless three nodes in several zones are out. The root is left a majority of its disks.
 
+**A wrong guess.** The first version restarted voters 0 to 13 s after a death. As a control it ran against the build from before notaries, and *passed* (seed 9190): after 13 s the dead voter had been replaced.
+The restart now comes within 4 s, and a second one follows while the dead are being replaced. The control then passed `restart_beside_dead` once more, in the group of five, which rightly goes on
+beside one restart; so that fault now takes a group of three. It failed `power_cut_leaves_dead`, with no answer for a minute in 20 probes (seed 9191). With notaries the groups served within 7 s, on a crowded machine.
+
+## A revoked key on an old disk
+
+**How it showed.** Seed 9102, in `old_disk_after_move`: one call of 83,974. A key was revoked, and every gateway confirmed it. One then went back to an image from before, behind a cut.
+It took the key by its old map, the call waited for the namespace's leader, and as the cut ended it got a fresh listing. Format 4.10 has the same code.
+
+It was tempting to blame the checker. It means to excuse a gateway that is cut off, and does not, because two of its fields are both called `connected`. But the revocation had succeeded,
+and a node with an old disk must catch up before it answers. So the checker stays as strict as it is.
+
+| option | result |
+| --- | --- |
+| Check the key again after each read | It shortens the race, and does nothing for a gateway that reaches a leader and no source of the map. |
+| After a restart, take no key until the root has answered | Sound, but a root that has lost its majority for good would then stop every namespace at the next restart, and there is no way back from that yet. |
+| After a restart, wait for the root *or* for the maps of the watchers that answer | Chosen. Every other gateway has confirmed the revocation, so any of them will do. It needs no new message, since watchers already tell their epoch, and costs a request one atomic load. |
+
+A node that reaches nobody could serve nothing anyway, since its replicas are in recovery. An admin still gets `status` there. What is left is in [the limits](../docs/limits.md).
+`old_and_alone_after_revoking` is the fault for it. Without the fix its first form got a listing in two tries of four (seeds 9192 and 9193).
+
 ## Several nodes
 
 **The problem.** A root of five that waited for two silent voters took two commands. The first ended in `unknown`, since the root still waited for the second node.
