@@ -22,3 +22,5 @@ There the commits still exist, so the answer wins (`TestForgottenEntriesSurviveW
 
 **Tests.** `TestAnEmptiedDiskBesideAnUnseenRollbackLosesCommits` and `TestAnEmptiedDiskBesideAnImageFromBeforeAMoveLosesCommits` show the losses as expected failures,
 and `TestAGroupWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts` the wait.
+
+The wait has since been ended, where a group has other nodes beside it: see [entry 96](96-notaries.md).
