@@ -34,7 +34,23 @@ and a node with an old disk must catch up before it answers. So the checker stay
 | After a restart, wait for the root *or* for the maps of the watchers that answer | Chosen. Every other gateway has confirmed the revocation, so any of them will do. It needs no new message, since watchers already tell their epoch, and costs a request one atomic load. |
 
 A node that reaches nobody could serve nothing anyway, since its replicas are in recovery. An admin still gets `status` there. What is left is in [the limits](../docs/limits.md).
-`old_and_alone_after_revoking` is the fault for it. Without the fix its first form got a listing in two tries of four (seeds 9192 and 9193).
+`old_and_alone_after_revoking` is the fault for it. Without the fix its first form got a listing in two tries of four (seeds 9192 and 9193). That depended on a race, so it now lets the gateway reach one leader first,
+and broke the promise 235 times in two tries (9194). With the fix, eight tries had no breach (9195 and 9196).
+
+## Still open: a cut that stops both sides
+
+Seed 9104 failed P78 in `cut_halves`: a transaction of fsspec's expired inside its `with` block. The first guess was a starved renewal thread, since the machine was crowded. The record says otherwise.
+The cut parted five nodes from seven for 17 s, and gateways on *both* sides said that the namespace had no leader. So did the larger side for a group that had four of its five voters there.
+That fits the cost of [notaries](../docs/recovery.md#notaries): one side has most voters and the other most notaries. The logs do not name the notaries, so it is an inference.
+If four of a group's nine other nodes are across the cut, five notaries drawn at random have three or more there in 45 of 126 cases. Format 4.10 served on the voters' side.
+
+Logged time has always run on through an outage, and `varve dev` gives a transaction 10 s. So it expired, said so, and applied nothing.
+
+| option | result |
+| --- | --- |
+| Give the check's transactions a longer life | It would hide the case. Not done. |
+| Stop a transaction's clock while its group decides nothing | It changes rule 7 and the namespace's model. Not tried. |
+| Let the voters' majority go on without its notaries | Unsound: it is what the notaries are there to prevent. |
 
 ## Several nodes
 
