@@ -763,7 +763,9 @@ type Notes struct {
 	// Only in the file: the latest that it knows.
 	Starts []*Start `protobuf:"bytes,2,rep,name=starts,proto3" json:"starts,omitempty"`
 	// If set, the receiver only passes them on to this notary, which the sender cannot reach.
-	PassTo        uint64 `protobuf:"fixed64,3,opt,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
+	PassTo uint64 `protobuf:"fixed64,3,opt,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
+	// The notary saves its file before it answers, even if nothing has changed.
+	Trial         bool `protobuf:"varint,4,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +819,13 @@ func (x *Notes) GetPassTo() uint64 {
 		return x.PassTo
 	}
 	return 0
+}
+
+func (x *Notes) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
 }
 
 // Members are the voters as of a committed entry.
@@ -1728,11 +1737,12 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12.\n" +
-	"\x06starts\x18\x05 \x03(\v2\x16.varve.consensus.StartR\x06starts\"}\n" +
+	"\x06starts\x18\x05 \x03(\v2\x16.varve.consensus.StartR\x06starts\"\x93\x01\n" +
 	"\x05Notes\x12+\n" +
 	"\x05notes\x18\x01 \x03(\v2\x15.varve.consensus.NoteR\x05notes\x12.\n" +
 	"\x06starts\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x06starts\x12\x17\n" +
-	"\apass_to\x18\x03 \x01(\x06R\x06passTo\"o\n" +
+	"\apass_to\x18\x03 \x01(\x06R\x06passTo\x12\x14\n" +
+	"\x05trial\x18\x04 \x01(\bR\x05trial\"o\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +

@@ -262,6 +262,7 @@ func (m *Notes) CloneVT() *Notes {
 	}
 	r := new(Notes)
 	r.PassTo = m.PassTo
+	r.Trial = m.Trial
 	if rhs := m.Notes; rhs != nil {
 		tmpContainer := make([]*Note, len(rhs))
 		for k, v := range rhs {
@@ -1303,6 +1304,16 @@ func (m *Notes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Trial {
+		i--
+		if m.Trial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.PassTo != 0 {
 		i -= 8
@@ -2354,6 +2365,9 @@ func (m *Notes) SizeVT() (n int) {
 	}
 	if m.PassTo != 0 {
 		n += 9
+	}
+	if m.Trial {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4492,6 +4506,26 @@ func (m *Notes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PassTo = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Trial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -434,17 +434,64 @@ func (x *Waits) GetWaits() []*Wait {
 	return nil
 }
 
-type Wait struct {
+// Absent asks a node for its Waits, and names the nodes that the asker takes to be away.
+type Absent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	Missing       []*Peer                `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absent) Reset() {
+	*x = Absent{}
+	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absent) ProtoMessage() {}
+
+func (x *Absent) ProtoReflect() protoreflect.Message {
+	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absent.ProtoReflect.Descriptor instead.
+func (*Absent) Descriptor() ([]byte, []int) {
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Absent) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type Wait struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Missing []*Peer                `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	// It may well end by itself.
+	Early         bool `protobuf:"varint,3,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	mi := &file_witnesspb_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +503,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[7]
+	mi := &file_witnesspb_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +516,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{7}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Wait) GetGroup() uint64 {
@@ -486,6 +533,13 @@ func (x *Wait) GetMissing() []*Peer {
 	return nil
 }
 
+func (x *Wait) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
 // GiveUp is an operator's word that an incarnation is gone for good.
 type GiveUp struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +553,7 @@ type GiveUp struct {
 
 func (x *GiveUp) Reset() {
 	*x = GiveUp{}
-	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	mi := &file_witnesspb_witness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +565,7 @@ func (x *GiveUp) String() string {
 func (*GiveUp) ProtoMessage() {}
 
 func (x *GiveUp) ProtoReflect() protoreflect.Message {
-	mi := &file_witnesspb_witness_proto_msgTypes[8]
+	mi := &file_witnesspb_witness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +578,7 @@ func (x *GiveUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveUp.ProtoReflect.Descriptor instead.
 func (*GiveUp) Descriptor() ([]byte, []int) {
-	return file_witnesspb_witness_proto_rawDescGZIP(), []int{8}
+	return file_witnesspb_witness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GiveUp) GetNode() uint32 {
@@ -577,10 +631,13 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\x05epoch\x18K \x01(\x04R\x05epoch\x12'\n" +
 	"\x0froot_generation\x18} \x01(\rR\x0erootGeneration\"2\n" +
 	"\x05Waits\x12)\n" +
-	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\"K\n" +
+	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\"\x1e\n" +
+	"\x06Absent\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"a\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
-	"\amissing\x18\x02 \x03(\v2\x13.varve.witness.PeerR\amissing\"[\n" +
+	"\amissing\x18\x02 \x03(\v2\x13.varve.witness.PeerR\amissing\x12\x14\n" +
+	"\x05early\x18\x03 \x01(\bR\x05early\"[\n" +
 	"\x06GiveUp\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1b\n" +
@@ -598,7 +655,7 @@ func file_witnesspb_witness_proto_rawDescGZIP() []byte {
 	return file_witnesspb_witness_proto_rawDescData
 }
 
-var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_witnesspb_witness_proto_goTypes = []any{
 	(*Mark)(nil),   // 0: varve.witness.Mark
 	(*Ledger)(nil), // 1: varve.witness.Ledger
@@ -607,8 +664,9 @@ var file_witnesspb_witness_proto_goTypes = []any{
 	(*Visit)(nil),  // 4: varve.witness.Visit
 	(*Memory)(nil), // 5: varve.witness.Memory
 	(*Waits)(nil),  // 6: varve.witness.Waits
-	(*Wait)(nil),   // 7: varve.witness.Wait
-	(*GiveUp)(nil), // 8: varve.witness.GiveUp
+	(*Absent)(nil), // 7: varve.witness.Absent
+	(*Wait)(nil),   // 8: varve.witness.Wait
+	(*GiveUp)(nil), // 9: varve.witness.GiveUp
 }
 var file_witnesspb_witness_proto_depIdxs = []int32{
 	0, // 0: varve.witness.Ledger.runs:type_name -> varve.witness.Mark
@@ -618,7 +676,7 @@ var file_witnesspb_witness_proto_depIdxs = []int32{
 	0, // 4: varve.witness.Visit.mark:type_name -> varve.witness.Mark
 	0, // 5: varve.witness.Visit.checked:type_name -> varve.witness.Mark
 	0, // 6: varve.witness.Memory.mark:type_name -> varve.witness.Mark
-	7, // 7: varve.witness.Waits.waits:type_name -> varve.witness.Wait
+	8, // 7: varve.witness.Waits.waits:type_name -> varve.witness.Wait
 	3, // 8: varve.witness.Wait.missing:type_name -> varve.witness.Peer
 	9, // [9:9] is the sub-list for method output_type
 	9, // [9:9] is the sub-list for method input_type
@@ -638,7 +696,7 @@ func file_witnesspb_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witnesspb_witness_proto_rawDesc), len(file_witnesspb_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,7 +18,9 @@ const (
 	kindReport                                // empty, answered by Report
 
 	answerPatience = 2 * time.Second
-	handOverPause  = 5 * time.Millisecond
+	// syncPatience is the longest sync under which commits go on.
+	syncPatience  = 5 * time.Second
+	handOverPause = 5 * time.Millisecond
 	// A transfer that has not worked after this many pauses is tried with the next voter.
 	pausesPerHeir = 40
 )
@@ -131,13 +133,37 @@ func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool
 	return 2*working > len(leader.GetVoters())
 }
 
+// jammedNotaries returns those that answer, but cannot save a note.
+func (f *Fleet) jammedNotaries(ctx context.Context, t turnout) map[uint64]bool {
+	var notaries []uint64
+	for group := range t.replicas {
+		notaries = append(notaries, filter(t.leader(group).GetNotaries(), func(notary uint64) bool { return t.answered[peerOf(notary).Node] })...)
+	}
+	slices.Sort(notaries)
+	ctx, cancel := context.WithTimeout(ctx, syncPatience)
+	defer cancel()
+	jammed := map[uint64]bool{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, notary := range slices.Compact(notaries) {
+		calls.Go(func() {
+			err := consensus.TryNotary(ctx, f.net, peerOf(notary))
+			mu.Lock()
+			defer mu.Unlock()
+			jammed[notary] = err != nil
+		})
+	}
+	calls.Wait()
+	return jammed
+}
+
 // keepsNotaries reports whether a group would have every voter, or else enough notaries to do without some.
-func (t turnout) keepsNotaries(group uint64, leaves func(node uint32) bool) bool {
+func (t turnout) keepsNotaries(group uint64, leaves func(node uint32) bool, jammed map[uint64]bool) bool {
 	leader := t.leader(group)
 	lacks := func(voter uint64) bool {
 		return leaves(peerOf(voter).Node) || !slices.Contains(leader.GetCaughtUp(), voter)
 	}
-	staying := countFunc(leader.GetNotaries(), func(notary uint64) bool { return !leaves(peerOf(notary).Node) })
+	staying := countFunc(leader.GetNotaries(), func(notary uint64) bool { return !leaves(peerOf(notary).Node) && !jammed[notary] })
 	return !slices.ContainsFunc(leader.GetVoters(), lacks) || staying >= consensus.NotariesToNote(len(leader.GetNotaries()))
 }
 

@@ -39,7 +39,12 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	if err := route.Permitted(ctx); err != nil {
 		return nil, err
 	}
-	waits := inBackground(func() []rollback.Wait { return f.askWaits(ctx, m, rootErr == nil) })
+	waits := inBackground(func() []rollback.Wait {
+		if rootErr != nil {
+			return f.askWaits(ctx, m, false, reports().silent())
+		}
+		return f.askWaits(ctx, m, true, nil)
+	})
 	r := report{StatusResponse: &varvepb.StatusResponse{ClusterId: m.ClusterID(), Health: healthOK, Namespaces: uint32(len(liveNamespaces(m)))}, m: m}
 	for _, replica := range m.Root() {
 		r.RootReplicas = append(r.RootReplicas, nodeName(m, peerOf(replica).Node))
@@ -103,7 +108,7 @@ func (r report) addHomes() {
 }
 
 // askWaits asks nobody while the root answers, every node is up and no replica is lost, since nobody can then be missed.
-func (f *Fleet) askWaits(ctx context.Context, m *cluster.Map, rootAnswers bool) []rollback.Wait {
+func (f *Fleet) askWaits(ctx context.Context, m *cluster.Map, rootAnswers bool, unmarked map[uint32]bool) []rollback.Wait {
 	members, lost := m.Members(), false
 	for group, replicaSet := range m.ReplicaSets {
 		lost = lost || slices.ContainsFunc(replicaSet.Replicas, func(replica *clusterpb.Replica) bool { return m.Lost(group, consensus.ReplicaID(replica.Id)) })
@@ -111,7 +116,11 @@ func (f *Fleet) askWaits(ctx context.Context, m *cluster.Map, rootAnswers bool) 
 	if rootAnswers && !lost && !slices.ContainsFunc(members, (*clusterpb.Node).GetDown) {
 		return nil
 	}
-	return rollback.AskWaits(ctx, f.net, members)
+	var away []uint32
+	for _, node := range members {
+		away = appendIf(node.Down || unmarked[node.Id], away, node.Id)
+	}
+	return rollback.AskWaits(ctx, f.net, filter(members, func(node *clusterpb.Node) bool { return !unmarked[node.Id] }), away...)
 }
 
 func (r report) add(severity, code, message string) {
@@ -184,7 +193,7 @@ func (r report) addGroups() {
 // addWaits names who is waited for under rule 8, which is the one wait that may need an operator.
 func (r report) addWaits(waits []rollback.Wait) {
 	var culprits, commands []string
-	for _, wait := range waits {
+	for _, wait := range filter(waits, func(wait rollback.Wait) bool { return !wait.Early }) {
 		waiter := "node " + nodeName(r.m, wait.Node)
 		if wait.Group == cluster.RootGroup {
 			waiter = rootName

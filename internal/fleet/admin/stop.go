@@ -63,12 +63,14 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	silent := func(node uint32) bool { return !t.answered[node] }
 	away := func(node uint32) bool { return stopping[node] || silent(node) }
 
+	jammed := f.jammedNotaries(ctx, t)
+
 	var why reasons
 	var stalled, cramped, unnoted []string
 	for _, g := range groups(m) {
 		works := t.keepsMajority(g.id, away)
 		stalled, cramped = appendIf(!works, stalled, g.name), appendIf(works && t.crampedBy(g.id, stopping), cramped, g.name)
-		unnoted = appendIf(works && !t.keepsNotaries(g.id, away), unnoted, g.name)
+		unnoted = appendIf(works && !t.keepsNotaries(g.id, away, jammed), unnoted, g.name)
 	}
 	why.addIfAny("groups would lack a majority of voters that keep pace and are not in recovery", stalled)
 	why.addIfAny("groups would lack both a voter and most of the notaries that stand in for it", unnoted)

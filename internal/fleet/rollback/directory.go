@@ -123,7 +123,7 @@ func (w *Witness) findVacated(ctx context.Context) {
 // awaitedByRoot includes those found vacated before, whose own disks may have come back since.
 func (w *Witness) awaitedByRoot() (peers []transport.Peer) {
 	if host := w.hostIfAny(); host != nil {
-		peers = waitsOf(host, cluster.RootGroup)
+		peers, _ = waitsOf(host, cluster.RootGroup)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -141,10 +141,10 @@ func (w *Witness) hostIfAny() *consensus.Host {
 	return w.host
 }
 
-// waitsOf returns those for whom a group's replica waits.
-func waitsOf(host *consensus.Host, group uint64) []transport.Peer {
+// waitsOf returns those for whom a group's replica waits, and whether that may well end by itself.
+func waitsOf(host *consensus.Host, group uint64) (peers []transport.Peer, early bool) {
 	if status, _ := host.Status(group); status.Stopped == nil {
-		return convert(status.WaitingFor, consensus.ReplicaID.Peer)
+		return convert(status.WaitingFor, consensus.ReplicaID.Peer), status.Early
 	}
-	return nil
+	return nil, false
 }

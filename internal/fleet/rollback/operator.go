@@ -19,7 +19,7 @@ import (
 const (
 	kindVisit  = transport.KindWitness + iota // Visit, answered by a Memory
 	kindGiveUp                                // GiveUp, answered by nothing
-	kindWaits                                 // nothing, answered by Waits
+	kindWaits                                 // Absent, answered by Waits
 )
 
 // answerTime is how long a node that is silent may hold up an operator.
@@ -104,38 +104,69 @@ type Wait struct {
 	Group uint64
 	// For are those whose return, or removal, would end the wait.
 	For []transport.Peer
+	// Early says that it may well end by itself.
+	Early bool
 }
 
-func (w *Witness) handleWaits(_ transport.Peer, _ []byte, reply transport.Reply) {
+func (w *Witness) handleWaits(_ transport.Peer, request []byte, reply transport.Reply) {
 	if reply == nil {
 		return
+	}
+	absent := &pb.Absent{}
+	if err := absent.UnmarshalVT(request); err != nil {
+		reply(nil, errs.New(errs.Invalid, "unreadable nodes: %v", err))
+		return
+	}
+	away := map[uint32]bool{}
+	for _, node := range absent.Nodes {
+		away[node] = true
 	}
 	waits := &pb.Waits{}
 	if host := w.hostIfAny(); host != nil {
 		for _, group := range host.Groups() {
-			if missing := waitsOf(host, group); len(missing) > 0 {
-				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, Missing: convert(missing, toWire)})
+			missing, early := waitsOf(host, group)
+			if len(missing) == 0 {
+				missing = wouldWaitFor(host, group, away)
+			}
+			if len(missing) > 0 {
+				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, Missing: convert(missing, toWire), Early: early})
 			}
 		}
 	}
 	reply(waits, nil)
 }
 
-// AskWaits asks nodes what they wait for, and needs no group to work. It takes at most a second, leaves out
-// those that do not answer, and sorts by group and node.
-func AskWaits(ctx context.Context, net *transport.Net, nodes []*clusterpb.Node) []Wait {
+// wouldWaitFor returns the voters that a group with a majority lacks, if it lacks its notaries too. One that is idle has not noticed.
+func wouldWaitFor(host *consensus.Host, group uint64, away map[uint32]bool) []transport.Peer {
+	absent := func(ids []consensus.ReplicaID) []transport.Peer {
+		return slices.DeleteFunc(convert(ids, consensus.ReplicaID.Peer), func(peer transport.Peer) bool { return !away[peer.Node] })
+	}
+	status, _ := host.Status(group)
+	if status.Stopped != nil || status.Recovering || away[status.Self.Peer().Node] {
+		return nil
+	}
+	voters, notaries := absent(status.Voters), len(status.Notaries)
+	if 2*len(voters) >= len(status.Voters) || notaries-len(absent(status.Notaries)) >= consensus.NotariesToNote(notaries) {
+		return nil
+	}
+	return voters
+}
+
+// AskWaits asks nodes what they wait for, or would with those that are away, and needs no group to work. It takes at most
+// a second, leaves out those that do not answer, and sorts by group and node.
+func AskWaits(ctx context.Context, net *transport.Net, nodes []*clusterpb.Node, away ...uint32) []Wait {
 	var peers []transport.Peer
 	for _, node := range nodes {
 		peers = append(peers, cluster.Peer(node))
 	}
 	var waits []Wait
-	for peer, response := range callAll(ctx, net, peers, kindWaits, nil) {
+	for peer, response := range callAll(ctx, net, peers, kindWaits, &pb.Absent{Nodes: away}) {
 		answer := &pb.Waits{}
 		if answer.UnmarshalVT(response) != nil {
 			continue
 		}
 		for _, wait := range answer.Waits {
-			waits = append(waits, Wait{Node: peer.Node, Group: wait.Group, For: convert(wait.Missing, fromWire)})
+			waits = append(waits, Wait{Node: peer.Node, Group: wait.Group, For: convert(wait.Missing, fromWire), Early: wait.Early})
 		}
 	}
 	slices.SortFunc(waits, func(a, b Wait) int { return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Node, b.Node)) })

@@ -147,5 +147,7 @@ type Status struct {
 	// leader, the one with a newer log than this replica's, below which it will not vote. On a leader or
 	// candidate whose notaries do not answer, it names the voters without whom nothing can be decided.
 	WaitingFor []ReplicaID
-	Stopped    error // why the replica does not run, or nil
+	// Early says that it is too soon to take that for a wait: they have had no time to answer, or the notaries to do so for them.
+	Early   bool
+	Stopped error // why the replica does not run, or nil
 }

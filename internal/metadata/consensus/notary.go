@@ -83,6 +83,12 @@ func RunNotary(ctx context.Context, config NotaryConfig) {
 	n.run(ctx)
 }
 
+// TryNotary has a node save its notes. A sound group calls no notary, so nothing else shows that one could not.
+func TryNotary(ctx context.Context, net *transport.Net, peer transport.Peer) error {
+	_, err := net.Call(ctx, peer, transport.Control, kindNotes, &consensuspb.Notes{Trial: true})
+	return err
+}
+
 func openNotary(config NotaryConfig) *notary {
 	n := &notary{
 		config: config, file: twin{fs: config.FS, stem: config.FS.PathJoin(config.Dir, notesFile)}, wake: make(chan struct{}, 1),
@@ -156,6 +162,9 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 	defer n.mu.Unlock()
 	if n.closed || len(n.noted)+len(notes.Notes) > maxNoted || len(n.starts) >= maxStarts {
 		return true, errs.New(errs.Unavailable, "this node takes no more notes")
+	}
+	if notes.Trial {
+		n.changes++
 	}
 	for i, note := range notes.Notes {
 		later, had := n.learn(note.Starts), n.noted[note.Group]

@@ -37,6 +37,16 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 	return r.askNotaries(sets) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
 }
 
+// tooEarlyToTell reports whether a recovery that lacks these is still on its usual course. To pass over a voter takes
+// its silence, then that of any dead notary, and a pause between probes after each.
+func (r *replica) tooEarlyToTell(missing []ReplicaID) bool {
+	usualTicks := uint64(silenceTicks)
+	if len(r.members().Notaries) > 0 && r.majorityAnswers() {
+		usualTicks = 4 * silenceTicks
+	}
+	return !slices.ContainsFunc(missing, func(id ReplicaID) bool { return r.host.loop.ticks >= r.inquiry.heardAt[id]+usualTicks })
+}
+
 // majorityAnswers must also hold of the voters that stay. One of those, other than this, has had a part in all that
 // was decided with no note, and so knows of every set of notaries.
 func (r *replica) majorityAnswers() bool {

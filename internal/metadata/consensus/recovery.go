@@ -113,11 +113,12 @@ func (r *replica) takeStanding(old *replica) {
 }
 
 func (r *replica) publishStanding(waitingFor []ReplicaID) {
+	early := r.inRecovery() && len(waitingFor) > 0 && r.tooEarlyToTell(waitingFor)
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.barred.Store(r.inRecovery())
 	r.unsettled.Store(r.inquiry != nil)
-	r.status.Recovering, r.status.WaitingFor = r.inRecovery(), waitingFor
+	r.status.Recovering, r.status.WaitingFor, r.status.Early = r.inRecovery(), waitingFor, early
 }
 
 func (r *replica) inRecovery() bool { return r.inquiry != nil && !r.served }
