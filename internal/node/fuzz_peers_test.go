@@ -131,7 +131,7 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindAudit, message: &metapb.Request{Group: group}, body: []byte{}},
 		{kind: transport.KindWitness, reach: writes, message: &witnesspb.Visit{Mark: &witnesspb.Mark{Run: 5, Count: 1}}},
 		{kind: transport.KindWitness + 1, reach: governs, message: &witnesspb.GiveUp{Node: 1}},
-		{kind: transport.KindWitness + 2, message: &witnesspb.Peer{}},
+		{kind: transport.KindWitness + 2, message: &witnesspb.Absent{Nodes: []uint32{1}}},
 		{kind: transport.KindReplicas, message: &clusterpb.LoadReport{Surge: true, Rates: []*clusterpb.Rate{{Namespace: s.ns.Id, PerSecond: 5000}}}},
 		{kind: transport.KindFleet, message: &metapb.Request{}},
 		{path: membership.GreetPath, reach: governs, message: &membershippb.Greeting{ClusterId: s.m.ClusterID(), Caller: &membershippb.Whereabouts{Node: 2}}},

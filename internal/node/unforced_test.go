@@ -31,15 +31,20 @@ func (o *outage) linkFromOutside(via string) (*transport.Net, *cluster.Cache) {
 
 // awaitNotaries waits until the leader of the namespace has these among its notaries.
 func (o *outage) awaitNotaries(via string, names []string) {
+	o.awaitNotariesOf(via, names, func(m *cluster.Map) (uint64, []uint64) { return m.Namespace("tiles").Id, m.Namespace("tiles").Replicas })
+}
+
+func (o *outage) awaitNotariesOf(via string, names []string, groupIn func(*cluster.Map) (id uint64, voters []uint64)) {
 	net, maps := o.linkFromOutside(via)
 	o.await("the notaries are named", func() bool {
 		maps.Merge(o.greet(o.nodes[via], o.id).GetDelta())
-		m, tiles := maps.Map(), maps.Map().Namespace("tiles")
-		return slices.ContainsFunc(tiles.Replicas, func(voter uint64) bool {
+		m := maps.Map()
+		group, voters := groupIn(m)
+		return slices.ContainsFunc(voters, func(voter uint64) bool {
 			answer := &fleetpb.Replicas{}
 			response, err := net.Call(o.t.Context(), consensus.ReplicaID(voter).Peer(), transport.Calls, transport.KindFleet, nil)
 			return err == nil && answer.UnmarshalVT(response) == nil && slices.ContainsFunc(answer.Replicas, func(r *fleetpb.Replica) bool {
-				return r.Group == tiles.Id && !slices.ContainsFunc(names, func(name string) bool {
+				return r.Group == group && !slices.ContainsFunc(names, func(name string) bool {
 					node := m.NodeNamed(name)
 					return node == nil || !slices.Contains(r.Notaries, uint64(cluster.Replica(node, 0)))
 				})

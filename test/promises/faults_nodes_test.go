@@ -62,12 +62,23 @@ func (h *healingRun) destroyALeader() {
 	})
 }
 
-// crashBesideADeadVoter stops a group until the voter that crashed is back. It then needs no operator, since the notaries
-// show that its disk is not old.
+// crashBesideADeadVoter must hold no group up, since the notaries show that the disk of the voter that crashed is not old.
 func (h *healingRun) crashBesideADeadVoter() {
 	nodes := h.shuffled(h.leaderFirst(h.trio()))[:2]
 	dead, crashed := nodes[0], nodes[1]
-	h.harm(check.Fault{Kind: "destroy a voter, and crash another", Nodes: nodes, Harm: &check.Harm{Gone: nodes[:1]}}, func(fault *check.Fault) {
+	h.harm(check.Fault{Kind: "destroy a voter, and crash another", Nodes: nodes[:1], Crashed: crashed, Harm: &check.Harm{Gone: nodes[:1]}}, func(fault *check.Fault) {
+		h.cluster.Kill(nodes...)
+		h.cluster.Wipe(dead)
+		h.cluster.Restart(crashed)
+		h.hold(fault, shortOutage)
+	})
+}
+
+// stayAwayBesideADeadVoter stops a group until the voter that crashed is back.
+func (h *healingRun) stayAwayBesideADeadVoter() {
+	nodes := h.shuffled(h.leaderFirst(h.trio()))[:2]
+	dead, crashed := nodes[0], nodes[1]
+	h.harm(check.Fault{Kind: "destroy a voter, and keep another away", Nodes: nodes, Harm: &check.Harm{Gone: nodes[:1]}}, func(fault *check.Fault) {
 		h.cluster.Kill(nodes...)
 		h.cluster.Wipe(dead)
 		h.hold(fault, shortOutage)

@@ -37,7 +37,8 @@ type healingRun struct {
 // These two start when the first test has ended, and run side by side.
 func TestPromisesHoldWhileNodesComeAndGo(t *testing.T) {
 	healThrough(t, 16, func(*harness.Cluster) {},
-		(*healingRun).destroyInAZone, (*healingRun).destroyALeader, (*healingRun).crashBesideADeadVoter, (*healingRun).drain, (*healingRun).restartInTurn)
+		(*healingRun).destroyInAZone, (*healingRun).destroyALeader, (*healingRun).crashBesideADeadVoter, (*healingRun).drain, (*healingRun).restartInTurn,
+		(*healingRun).stayAwayBesideADeadVoter)
 }
 
 func TestPromisesHoldWhileDisksAreLostAgedAndDamaged(t *testing.T) {
