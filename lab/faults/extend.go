@@ -29,7 +29,7 @@ func (n *nemesis) extend(p *plan, config Config) {
 			return err
 		})
 		var waited bool
-		n.locked(func() { waited = total(n.result.Waits) > 0 })
+		n.locked(func() { waited = total(n.result.Waits) > n.result.Waits[waitUnexplained] })
 		lack := reasonToGoOn(counts, config.floorsOf(&check.Record{Load: config.Load, LoadEnded: n.watch.Now()}), waited)
 		if lack == "" || n.ctx.Err() != nil {
 			return
@@ -43,8 +43,8 @@ func (n *nemesis) extend(p *plan, config Config) {
 	}
 }
 
-// reasonToGoOn names a count of versions that is not yet well over its floor, or returns "". Only a wait under rule 8 excuses
-// one that is under the floor itself. Otherwise a bug may have starved a namespace, and more time would hide that.
+// reasonToGoOn names a count of versions that is not yet well over its floor, or returns "". Only a wait that rule 8 calls
+// for excuses one that is under the floor itself. Otherwise a bug may have starved a namespace, and more time would hide that.
 func reasonToGoOn(counts map[string]int, floors check.Floors, waited bool) (lack string) {
 	for _, what := range []string{check.FewestVersions, versions, check.Expiring + versions} {
 		if counts[what] < floors[what] && !waited {

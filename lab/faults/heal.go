@@ -113,12 +113,31 @@ func (n *nemesis) noteWaitsForGone() (awaited []string) {
 	awaited = n.where(func(m *member) bool { return m.gone && names(status, "GROUP_WAITING", "rm "+m.Name) })
 	for _, node := range awaited {
 		if !n.look(node).awaited {
-			n.say(operator, "a group waits for %s, which was destroyed", node)
+			cause := causeOfWait(len(n.where(present)), without(n.where(func(m *member) bool { return m.since.lostReplicas }), node))
+			n.say(operator, "a group waits for %s, which was destroyed (%s)", node, cause)
 			n.edit(node, func(m *member) { m.awaited = true })
-			n.locked(func() { n.result.Waits["a destroyed node"]++ })
+			n.locked(func() { n.result.Waits[cause]++ })
 		}
 	}
 	return awaited
+}
+
+// A group waits for a destroyed voter only if it lacks its majority or its notaries too. Any other wait excuses nothing.
+const (
+	waitBesideAnotherLoss = "beside another lost disk"
+	waitAmongFewNodes     = "with too few nodes for notaries"
+	waitUnexplained       = "unexplained"
+)
+
+// causeOfWait takes how many nodes are left, and the others that have lost their disks since the cluster was whole.
+func causeOfWait(nodesLeft int, alsoLost []string) string {
+	switch {
+	case len(alsoLost) > 0:
+		return waitBesideAnotherLoss
+	case nodesLeft < 4:
+		return waitAmongFewNodes
+	}
+	return waitUnexplained
 }
 
 // mayForce says whether the sole objection is that namespaces cannot count their packs, and a wait for another node explains it.

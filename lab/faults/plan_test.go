@@ -86,6 +86,12 @@ func TestOnlyAWaitExcusesARunThatIsUnderAFloor(t *testing.T) {
 	}
 }
 
+func TestOneDestroyedNodeOfFiveExplainsNoWait(t *testing.T) {
+	if causeOfWait(4, nil) != waitUnexplained || causeOfWait(3, nil) != waitAmongFewNodes || causeOfWait(7, []string{"b"}) != waitBesideAnotherLoss {
+		t.Error("a wait is explained only by a second lost disk, or by a cluster of four nodes at most")
+	}
+}
+
 func TestForceNeedsAWaitForAnotherNodeAndMayOverruleNoLoss(t *testing.T) {
 	const (
 		uncounted = "these namespaces cannot say whether their packs need it: tiles"
