@@ -46,4 +46,4 @@ So a zone's loss counts only if the voters that are up could bear it. That also 
 
 - The first start after an upgrade from format 4.10 waits for every voter, since no group has notaries yet. With one node of seven missing, the root and 4 of 8 namespaces waited, and `status` named the node. Once it had returned all had notaries.
 - A root that is its own notaries, and lacks two voters, waits when a third restarts. That is a lost zone in five nodes, and can be one in seven. Its namespaces go on.
-- A notary whose disk takes no writes is not replaced, and `ok-to-stop` counts it.
+- A notary whose disk takes no writes is not replaced, and `ok-to-stop` counts it. [Journal 127](127-the-tests-that-notaries-changed.md) mends the second half.
