@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Runs a workload on a new cluster of twelve nodes, and prints its figures in a few lines. It uses ./bin of the checkout that you stand in.
+# Usage: main-job.sh FOLDER WORKLOAD [FLAGS of varve-lab load]. The data lies under FOLDER: /dev/shm keeps it in memory.
+# GENERATOR names another varve-lab, and PORT the first port. Needs jq.
+set -euo pipefail
+
+work=$(mktemp -d "$1/varve-main-job.XXXX")
+config=$work/cluster/cluster.json
+bin/varve dev --dir "$work/cluster" --port "${PORT:-9400}" >/dev/null &
+cluster=$!
+trap 'kill $cluster; wait; rm -rf "$work"' EXIT
+until [ -f "$config" ]; do kill -0 $cluster; sleep 0.2; done
+
+"${GENERATOR:-bin/varve-lab}" load "${@:2}" --config "$config" --json >"$work/report.json" || [ -s "$work/report.json" ]
+peak=$(jq -r '.nodes[] | "/proc/\(.pid)/status"' "$config" | xargs awk '/^VmHWM/ { print int($2 / 1024) }' | sort -n | tail -n 1)
+jq -r --arg peak "$peak" 'walk(if type == "number" then . * 100 | round / 100 else . end) |
+	(.groups | to_entries[] | .key + (.value | ": \(.ok_per_s)/s, \(.mib_per_s) MiB/s, p50 \(.p50_ms), p99 \(.p99_ms) ms, failed \(.refused + .unknown + .errors)")),
+	"servers, a commit: \(.per_commit | with_entries(select(.value != 0)))",
+	"generator, a commit: \(.generator_per_commit)",
+	"\(.commits_per_s) commits/s, holds \(.holds), wrong \(.wrong), elections \(.elections), upkeep overdue \(.upkeep_overdue_s) s, " +
+		"\(.server_cpu_s * 1e6 / ([.commits_per_s * .duration_s, 1] | max) | round) us a commit, largest node \($peak) MiB"' "$work/report.json"
