@@ -47,7 +47,7 @@ func TestTheReadmeWorksAsItIsWritten(t *testing.T) {
 	bash.Dir, bash.Env = home, []string{"HOME=" + home, "TMPDIR=" + home, "PATH=" + os.Getenv("PATH")}
 	bash.Cancel = func() error { return bash.Process.Signal(os.Interrupt) }
 	output, err := bash.CombinedOutput()
-	if err != nil || !strings.Contains(string(output), "+ varve txn commit") {
+	if err != nil || !strings.Contains(string(output), "+ varve snapshot cite") {
 		t.Fatalf("%v:\n%s", err, output)
 	}
 }
@@ -63,8 +63,10 @@ func TestTheTutorialWorksAsItIsWritten(t *testing.T) {
 	bash := exec.CommandContext(t.Context(), "bash", "-exo", "pipefail", "-c", shellBlocks(string(tutorial)))
 	bash.Dir, bash.Env = home, []string{"HOME=" + home, "VARVE_CONFIG=" + config, "PATH=" + filepath.Dir(harness.Binary("varve")) + ":" + os.Getenv("PATH")}
 	output, err := bash.CombinedOutput()
-	if err != nil || !strings.Contains(string(output), "someone else was first") || !strings.Contains(string(output), "holds just the 3 files") {
-		t.Fatalf("%v:\n%s", err, output)
+	for _, want := range []string{"someone else was first", "+ varve txn commit", "+ varve branch merge", "holds just the 5 files"} {
+		if err != nil || !strings.Contains(string(output), want) {
+			t.Fatalf("%v, or no %q:\n%s", err, want, output)
+		}
 	}
 }
 
