@@ -30,6 +30,15 @@ func (b *Batch) Put(key []byte, row Row) {
 	}
 }
 
+// PutValue is Put for a row that is encoded already.
+func (b *Batch) PutValue(key, encoded []byte) {
+	if b.open() {
+		b.own.value = append(append(b.own.value[:0], rowFormat), encoded...)
+		b.work++
+		b.set(key, b.own.value)
+	}
+}
+
 // encode reuses the buffer if it is large enough.
 func encode(buffer []byte, row Row) ([]byte, error) {
 	size := 1 + row.SizeVT()

@@ -273,7 +273,10 @@ func (c *Cursor) lastStored(lower []byte) []byte {
 func (c *Cursor) Key() []byte { return c.key }
 
 // Read decodes the row into an empty message.
-func (c *Cursor) Read(row Row) { c.reader.decode(c.key, c.Raw(), row) }
+func (c *Cursor) Read(row Row) { c.reader.decode(c.key, c.Value(), row) }
+
+// Value is Read without the decoding. The bytes are valid until the cursor moves, and must not be changed.
+func (c *Cursor) Value() []byte { return c.reader.unwrap(c.key, c.Raw()) }
 
 // Raw returns the row as it is stored, for Import.PutRaw. It is valid until the cursor moves.
 func (c *Cursor) Raw() []byte {

@@ -158,21 +158,30 @@ func (r *Reader) readable() bool { return r.open() && r.err == nil }
 
 // Get reads a row into an empty message, and reports whether there was one.
 func (r *Reader) Get(key []byte, row Row) bool {
+	encoded, found := r.Value(key)
+	if found {
+		r.decode(key, encoded, row)
+	}
+	return found && r.err == nil
+}
+
+// Value is Get without the decoding. The bytes are valid until the reader's next call, and must not be changed.
+func (r *Reader) Value(key []byte) (encoded []byte, found bool) {
 	if !r.readable() {
-		return false
+		return nil, false
 	}
 	r.work++
 	r.fetchExpected()
 	hash := hashOf(key)
 	value, settled := r.recent(key, hash)
-	found := len(value) > 0
+	found = len(value) > 0
 	if !settled && r.filter.mayHave(hash) {
 		value, found = r.older(key, hash)
 	}
 	if found {
-		r.decode(key, value, row)
+		encoded = r.unwrap(key, value)
 	}
-	return found && r.err == nil
+	return encoded, found && r.err == nil
 }
 
 // recent looks in the layers, which Pebble may not have yet.
@@ -264,12 +273,19 @@ func (r *Reader) newIter(bounds *pebble.IterOptions, reuse bool) (*pebble.Iterat
 	return r.stored.Clone(pebble.CloneOptions{IterOptions: bounds})
 }
 
-func (r *Reader) decode(key, value []byte, row Row) {
+// unwrap takes the format off a stored value, and counts the work of reading it.
+func (r *Reader) unwrap(key, value []byte) (encoded []byte) {
 	r.work += len(value) / bytesPerWork
 	if len(value) == 0 || value[0] != rowFormat {
-		r.Fail(fmt.Errorf("row %q of group %x has an unknown format", key, r.group))
-	} else if err := row.UnmarshalVT(value[1:]); err != nil {
-		r.Fail(fmt.Errorf("row %q of group %x: %w", key, r.group, err))
+		r.Fail(fmt.Errorf("row %q of group %x has an unknown format", string(key), r.group))
+		return nil
+	}
+	return value[1:]
+}
+
+func (r *Reader) decode(key, encoded []byte, row Row) {
+	if err := row.UnmarshalVT(encoded); err != nil {
+		r.Fail(fmt.Errorf("row %q of group %x: %w", string(key), r.group, err))
 	}
 }
 
