@@ -98,6 +98,7 @@ type acceptedLink struct {
 	abort      context.CancelCauseFunc
 	heard      atomic.Bool // since the last sweep
 	unanswered atomic.Int64
+	unread     atomic.Bool // more requests have come with the one that is being handled
 
 	busyTicks, quietTicks int // only the sweep uses these
 }
@@ -111,7 +112,7 @@ func (n *Net) serveLink(w http.ResponseWriter, r *http.Request, from Peer, remot
 	}
 	ctx, abort := context.WithCancelCause(n.ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	a := &acceptedLink{from: from, outbox: newOutbox(&n.writers), abort: abort}
+	a := &acceptedLink{from: from, outbox: newOutbox(&n.beat, laneOf(r)), abort: abort}
 	n.mu.Lock()
 	n.accepted[a] = struct{}{}
 	n.mu.Unlock()
@@ -161,6 +162,7 @@ func (n *Net) dispatch(a *acceptedLink, frames *frameReader) error {
 		if err != nil {
 			return err
 		}
+		a.unread.Store(frames.buffer.Buffered() > 0)
 		handle := n.handlers[h.kind].Load()
 		switch {
 		case h.typ == framePing:
@@ -170,6 +172,7 @@ func (n *Net) dispatch(a *acceptedLink, frames *frameReader) error {
 		case h.typ == frameSend:
 		case h.typ == frameCall && handle != nil:
 			a.unanswered.Add(1)
+			a.outbox.noteOpen(1)
 			(*handle)(a.from, request, func(response Message, err error) { a.reply(h.id, response, err) })
 		case h.typ == frameCall:
 			a.signal(header{frameUnhandled, h.kind, h.id})
@@ -181,14 +184,12 @@ func (n *Net) dispatch(a *acceptedLink, frames *frameReader) error {
 }
 
 func (a *acceptedLink) reply(id uint64, response Message, err error) {
-	h, last := header{typ: frameResponse, id: id}, a.unanswered.Add(-1) == 0
-	if passenger, ok := response.(Passenger); ok && last {
-		response = passenger.Message
-	}
+	h, last := header{typ: frameResponse, id: id}, a.unanswered.Add(-1) == 0 && !a.unread.Load()
+	a.outbox.noteOpen(-1)
 	if err != nil {
 		h.typ, response = frameError, errs.From(err, errs.Unavailable)
 	}
-	if a.outbox.add(h, response) != nil {
+	if a.outbox.put(h, response, last) != nil {
 		a.signal(header{typ: frameDropped, id: id})
 	}
 }

@@ -18,6 +18,7 @@ type call struct {
 	done     func(response []byte, err error)
 	deadline time.Time // zero if a context ends it instead
 	heard    uint64    // the remote's count when the call began
+	stays    bool      // open past its deadline, as a Pending
 }
 
 // Send queues a one-way message, and reports false if it was dropped at once. It never blocks.
@@ -33,9 +34,17 @@ func (n *Net) Go(to Peer, lane Lane, kind Kind, m Message, timeout time.Duration
 		done(nil, notSent(to, "no time was left"))
 		return
 	}
-	c := call{done: done, deadline: time.Now().Add(timeout)}
-	if _, _, err := n.queue(route{to, lane}, header{typ: frameCall, kind: kind}, m, c); err != nil {
-		done(nil, notSent(to, err))
+	n.start(route{to, lane}, kind, m, call{done: done, deadline: time.Now().Add(timeout)})
+}
+
+// Attempt is Go for a call that is to stay open if it is slow. After `patience`, done's error is the *Pending that stands for it.
+func (n *Net) Attempt(to Peer, lane Lane, kind Kind, m Message, patience time.Duration, done func(response []byte, err error)) {
+	n.start(route{to, lane}, kind, m, call{done: done, deadline: time.Now().Add(patience), stays: true})
+}
+
+func (n *Net) start(r route, kind Kind, m Message, c call) {
+	if _, _, err := n.queue(r, header{typ: frameCall, kind: kind}, m, c); err != nil {
+		c.done(nil, notSent(r.to, err))
 	}
 }
 
@@ -94,6 +103,7 @@ func (l *link) add(h header, m Message, c call) (id uint64, err error) {
 	if h.typ == frameCall {
 		c.heard = l.remote.heard.Load()
 		l.calls[h.id] = c
+		l.outbox.noteOpen(1)
 		l.expireBy(c.deadline)
 	}
 	return h.id, nil
@@ -103,7 +113,10 @@ func (l *link) take(id uint64) (call, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c, ok := l.calls[id]
-	delete(l.calls, id)
+	if ok {
+		delete(l.calls, id)
+		l.outbox.noteOpen(-1)
+	}
 	return c, ok
 }
 
@@ -136,16 +149,25 @@ func (l *link) expireBy(deadline time.Time) {
 }
 
 func (l *link) expire() {
-	var overdue []call
+	type overdueCall struct {
+		call
+		pending *Pending
+	}
+	var overdue []overdueCall
 	var next time.Time
 	l.mu.Lock()
 	now := time.Now()
 	for id, c := range l.calls {
 		switch {
 		case c.deadline.IsZero():
+		case !c.deadline.After(now) && c.stays:
+			p, waiter := newPending()
+			p.link, p.id, l.calls[id] = l, id, waiter
+			overdue = append(overdue, overdueCall{c, p})
 		case !c.deadline.After(now):
-			overdue = append(overdue, c)
+			overdue = append(overdue, overdueCall{call: c})
 			delete(l.calls, id)
+			l.outbox.noteOpen(-1)
 		case next.IsZero() || c.deadline.Before(next):
 			next = c.deadline
 		}
@@ -154,6 +176,11 @@ func (l *link) expire() {
 	l.expireBy(next)
 	l.mu.Unlock()
 	for _, c := range overdue {
-		l.abandon(c, context.DeadlineExceeded)
+		if c.stays {
+			l.suspectIfSilent(c.heard, context.DeadlineExceeded)
+			c.done(nil, c.pending)
+		} else {
+			l.abandon(c.call, context.DeadlineExceeded)
+		}
 	}
 }

@@ -95,6 +95,9 @@ func newFrame(h header, m Message) ([]byte, error) {
 type frameReader struct {
 	from    io.Reader
 	scratch [headerBytes]byte
+	// Only a link has these. Payloads too small to recycle are cut from the slab, so that many share an allocation.
+	buffer *bufio.Reader
+	slab   []byte
 }
 
 // readBufferBytes holds a batch of small frames. Large payloads bypass the buffer, and a node may have
@@ -103,7 +106,20 @@ const readBufferBytes = 32 << 10
 
 // newLinkReader reads a link's frames in batches, and calls heard whenever bytes arrive.
 func newLinkReader(conn io.Reader, heard func()) *frameReader {
-	return &frameReader{from: bufio.NewReaderSize(noticingReader{conn, heard}, readBufferBytes)}
+	buffer := bufio.NewReaderSize(noticingReader{conn, heard}, readBufferBytes)
+	return &frameReader{from: buffer, buffer: buffer}
+}
+
+func (r *frameReader) room(size int) (payload []byte) {
+	const smallBytes, slabBytes = 256, 2 << 10
+	if size >= smallBytes || size == 0 || r.buffer == nil {
+		return recycle.Get(size)
+	}
+	if len(r.slab) < size {
+		r.slab = make([]byte, slabBytes)
+	}
+	payload, r.slab = r.slab[:size:size], r.slab[size:]
+	return payload
 }
 
 // next returns a frame that has passed its checksums. The caller owns the payload, and may recycle it.
@@ -119,7 +135,7 @@ func (r *frameReader) next() (header, []byte, error) {
 	if size > MaxMessageBytes {
 		return header{}, nil, errTooLarge
 	}
-	payload := recycle.Get(int(size))
+	payload := r.room(int(size))
 	if _, err := io.ReadFull(r.from, payload); err != nil {
 		return header{}, nil, err
 	}

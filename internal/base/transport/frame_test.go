@@ -54,7 +54,7 @@ func TestFramesOfEveryTypeAndGarbageLeaveTheServerServing(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if _, err := p.caller.upgrade(t.Context(), conn, p.server.Self()); err != nil {
+			if _, err := p.caller.upgrade(t.Context(), conn, route{to: p.server.Self()}); err != nil {
 				t.Fatal(err)
 			}
 			frame, err := newFrame(header{frameType(typ), Kind(255 - typ), 1}, Raw("\xff\xff\xff"))

@@ -24,6 +24,7 @@ const (
 	addressHeader = "Varve-Address"
 	fromHeader    = "Varve-From"
 	toHeader      = "Varve-To"
+	laneHeader    = "Varve-Lane"
 	// refusedHeader gives the reason why a request was turned away before any handler saw it.
 	refusedHeader = "Varve-Refused"
 
@@ -118,23 +119,24 @@ func (n *Net) checkAnswerer(response *http.Response, asked Peer) (Peer, error) {
 
 // upgrade turns a fresh connection into a link, and returns who accepted it. No frame is written
 // before it has succeeded.
-func (n *Net) upgrade(ctx context.Context, conn net.Conn, to Peer) (Peer, error) {
+func (n *Net) upgrade(ctx context.Context, conn net.Conn, r route) (Peer, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	from, err := n.exchangeGreetings(ctx, conn, to)
+	from, err := n.exchangeGreetings(ctx, conn, r)
 	if !keep() {
 		return from, fmt.Errorf("waiting for its greeting: %w", ctx.Err())
 	}
 	return from, err
 }
 
-func (n *Net) exchangeGreetings(ctx context.Context, conn net.Conn, to Peer) (Peer, error) {
+func (n *Net) exchangeGreetings(ctx context.Context, conn net.Conn, r route) (Peer, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://peer"+linkPath, nil)
 	if err != nil {
 		return Peer{}, err
 	}
-	n.greet(request.Header, to)
+	n.greet(request.Header, r.to)
+	request.Header.Set(laneHeader, strconv.Itoa(int(r.lane)))
 	askUpgrade(request.Header)
 	if err := request.Write(conn); err != nil {
 		return Peer{}, err
@@ -145,11 +147,18 @@ func (n *Net) exchangeGreetings(ctx context.Context, conn net.Conn, to Peer) (Pe
 		return Peer{}, err
 	}
 	defer response.Body.Close()
-	from, err := n.checkAnswerer(response, to)
+	from, err := n.checkAnswerer(response, r.to)
 	if err == nil && response.StatusCode != http.StatusSwitchingProtocols {
 		err = fmt.Errorf("it answered HTTP %d", response.StatusCode)
 	}
 	return from, err
+}
+
+func laneOf(r *http.Request) Lane {
+	if r.Header.Get(laneHeader) == strconv.Itoa(int(Calls)) {
+		return Calls
+	}
+	return Control
 }
 
 func askUpgrade(h http.Header) {

@@ -93,7 +93,7 @@ func (n *Net) link(r route) (*link, error) {
 	}
 	ctx, abort := context.WithCancelCause(n.ctx)
 	l = &link{
-		route: r, net: n, remote: remote, outbox: newOutbox(&n.writers),
+		route: r, net: n, remote: remote, outbox: newOutbox(&n.beat, r.lane),
 		heardAtDial: remote.heard.Load(), backoff: backoff, abort: abort, calls: map[uint64]call{},
 	}
 	n.links[r] = l
@@ -105,7 +105,7 @@ func (l *link) run(ctx context.Context) {
 	conn, err := l.net.dial(ctx, l.to.Node)
 	if err == nil {
 		var from Peer
-		if from, err = l.net.upgrade(ctx, conn, l.to); err == nil {
+		if from, err = l.net.upgrade(ctx, conn, l.route); err == nil {
 			l.carry(ctx, conn, from)
 		}
 		_ = conn.Close()
@@ -180,6 +180,7 @@ func (l *link) end(cause error) {
 	takenID := l.outbox.close()
 	calls := l.calls
 	l.calls = nil
+	l.outbox.noteOpen(-len(calls))
 	if l.expiry != nil {
 		l.expiry.Stop()
 	}

@@ -217,7 +217,7 @@ func TestServerLetsGoOfACallerThatVanished(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		if _, err := p.caller.upgrade(t.Context(), conn, p.server.Self()); err != nil {
+		if _, err := p.caller.upgrade(t.Context(), conn, route{to: p.server.Self()}); err != nil {
 			t.Fatal(err)
 		}
 		within(t, 11*time.Minute, "letting go", func() bool { return p.server.serving.Load() == 0 })

@@ -5,7 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
@@ -25,9 +25,11 @@ var (
 )
 
 // outbox queues frames for one connection. Its one writer takes all that waits and writes it at once,
-// so batches grow with load. Only a Passenger ever waits for a timer.
+// when the node's beat says so.
 type outbox struct {
-	writers *writers
+	beat    *beat
+	lane    Lane
+	waiting atomic.Bool // for the end of the beat
 	wake    chan struct{}
 
 	mu          sync.Mutex
@@ -36,17 +38,18 @@ type outbox struct {
 	queuedID    uint64 // the highest call ID that has been queued
 	takenID     uint64 // the highest that the writer has taken
 	closed      bool
-	// woken says that the writer will take what is queued, and timed that it will when the timer fires.
-	woken, timed bool
-	timer        *time.Timer
+	due         bool // the writer will take what is queued without waiting for the beat
 }
 
-func newOutbox(w *writers) *outbox {
-	return &outbox{writers: w, wake: make(chan struct{}, 1)}
+func newOutbox(b *beat, lane Lane) *outbox {
+	return &outbox{beat: b, lane: lane, wake: make(chan struct{}, 1)}
 }
 
 // add encodes a frame and queues it. If it fails, no byte of the frame will be written.
-func (o *outbox) add(h header, m Message) error {
+func (o *outbox) add(h header, m Message) error { return o.put(h, m, false) }
+
+// put is add for a frame that may be the last for a while, and then waits for no other.
+func (o *outbox) put(h header, m Message, last bool) error {
 	size, err := frameBytes(m)
 	if err != nil {
 		return err
@@ -66,22 +69,15 @@ func (o *outbox) add(h header, m Message) error {
 	}
 	*chunk = (*chunk)[:start+size]
 	o.queuedID = max(o.queuedID, h.id)
-	passenger, _ := m.(Passenger)
-	o.wakeWithin(passenger.Wait)
+	// More than a chunk is worth a write of its own.
+	o.beat.schedule(o, o.lane == Calls && !last && o.queuedBytes <= chunkBytes)
 	return nil
 }
 
-func (o *outbox) wakeWithin(wait time.Duration) {
-	switch {
-	case o.woken:
-	case wait == 0:
-		o.woken = true
-		o.writers.wake(o)
-	case o.timer == nil:
-		o.timer, o.timed = time.AfterFunc(wait, o.wakeWriter), true
-	case !o.timed:
-		o.timer.Reset(wait)
-		o.timed = true
+// noteOpen counts calls that have begun, or ended.
+func (o *outbox) noteOpen(calls int) {
+	if o.lane == Calls {
+		o.beat.open.Add(int64(calls))
 	}
 }
 
@@ -123,14 +119,11 @@ func (o *outbox) writeTo(conn io.Writer) error {
 		}
 		batch, o.chunks = o.chunks, batch[:0]
 		o.queuedBytes, o.takenID = 0, o.queuedID
-		if o.timed {
-			o.timer.Stop()
-		}
-		o.woken, o.timed = false, false
+		o.due = false
 		o.mu.Unlock()
 
 		if len(batch) > 0 {
-			o.writers.written.Add(1)
+			o.beat.written.Add(1)
 		}
 		// Writing consumes the slices that it is given, and the pool needs them whole.
 		vector = append(vector[:0], batch...)

@@ -22,10 +22,17 @@ type answer struct {
 	err      error
 }
 
+func newPending() (*Pending, call) {
+	p := &Pending{answered: make(chan answer, 1)}
+	return p, call{done: func(response []byte, err error) { p.answered <- answer{response, err} }}
+}
+
+// Error lets Attempt hand the call over in place of an error.
+func (p *Pending) Error() string { return fmt.Sprintf("%v from node %v", ErrPending, p.link.to) }
+
 // Begin starts a call and never blocks. Unless a Wait sees the call end, it must be dropped.
 func (n *Net) Begin(to Peer, lane Lane, kind Kind, m Message) (*Pending, error) {
-	p := &Pending{answered: make(chan answer, 1)}
-	c := call{done: func(response []byte, err error) { p.answered <- answer{response, err} }}
+	p, c := newPending()
 	var err error
 	if p.link, p.id, err = n.queue(route{to, lane}, header{typ: frameCall, kind: kind}, m, c); err != nil {
 		return nil, notSent(to, err)

@@ -69,7 +69,7 @@ func (n *Net) Stream(ctx context.Context, to Peer, kind Kind, header Message, bo
 	if n.ctx.Err() != nil {
 		return nil, notSent(to, errClosed)
 	}
-	n.writers.written.Add(2)
+	n.beat.written.Add(2)
 	r := n.remote(to.Node)
 	s := n.watchStream(ctx, r, to)
 	content := io.Reader(bytes.NewReader(opening))

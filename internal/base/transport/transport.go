@@ -39,7 +39,7 @@ type Lane uint8
 
 const (
 	Control Lane = iota // Raft and watching
-	Calls               // small shards, proposals and queries
+	Calls               // small shards, proposals and queries, which on a busy node wait for its beat
 )
 
 // Kind names a handler.
@@ -115,7 +115,7 @@ type Net struct {
 	config         Config
 	handlers       [256]atomic.Pointer[handler]
 	streamHandlers [256]atomic.Pointer[streamHandler]
-	writers        writers
+	beat           beat
 	local          *pipeServer
 	ctx            context.Context // ends at Close
 	stop           context.CancelFunc

@@ -25,7 +25,7 @@ func (n *Namespaces) Ask(ctx context.Context, ns *clusterpb.Namespace, query *pb
 		if fixed(query.Ref) && (query.GetDiff() == nil || fixed(query.GetDiff().FromRef)) {
 			answer, err = n.askFixed(ctx, ns, query)
 		} else {
-			answer, err = n.meta.QueryWithin(ctx, ns, query, n.untilProposal(ns))
+			answer, _, err = n.meta.Query(ctx, ns, query)
 		}
 		for _, ref := range []string{query.Ref, query.GetDiff().GetFromRef()} {
 			if !answer.GetRenew() || !names.IsTransaction(ref) {

@@ -23,8 +23,7 @@ type Namespaces struct {
 	maps *cluster.Cache
 	meta *route.Client
 	// count is told of each request that finds its namespace in the map.
-	count         func(namespace uint64)
-	untilProposal func(*clusterpb.Namespace) time.Duration
+	count func(namespace uint64)
 	// holdLife is how long a transaction of the gateway's own outlives it.
 	holdLife time.Duration
 	// outages has an outage for the ID of each namespace that was last found without a leader.
@@ -33,13 +32,7 @@ type Namespaces struct {
 
 // New finds namespaces by a node's map, and has `count` count their requests. What it holds outlives the node by holdLife.
 func New(maps *cluster.Cache, meta *route.Client, holdLife time.Duration, count func(namespace uint64)) *Namespaces {
-	return &Namespaces{maps: maps, meta: meta, count: count, holdLife: holdLife, untilProposal: func(*clusterpb.Namespace) time.Duration { return 0 }}
-}
-
-// PiggybackOn has a fresh query wait as long as untilProposal says, to leave in one message with a batch of commits.
-// It must be called before the first request.
-func (n *Namespaces) PiggybackOn(untilProposal func(*clusterpb.Namespace) time.Duration) {
-	n.untilProposal = untilProposal
+	return &Namespaces{maps: maps, meta: meta, count: count, holdLife: holdLife}
 }
 
 // Lookup finds a namespace in this node's map. Only the root can say that there is none.

@@ -42,8 +42,6 @@ type batcher struct {
 	// sent has the times of the latest batches, and oldest the place of the first of them.
 	sent   [64]time.Time
 	oldest int
-	// unproposed counts the members that are waiting or being stored, by the home of their namespace.
-	unproposed map[uint32]int
 	// inside counts the members that have not returned.
 	inside atomic.Int64
 	timer  *time.Timer
@@ -79,7 +77,6 @@ func (b *batcher) join(m *member) []*member {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.waiting = append(b.waiting, m)
-	b.unproposed[m.ns.GetReplicaSet().GetHome()]++
 	b.changes += len(m.command.GetCommit().Changes)
 	if m.upload != nil {
 		b.bytes += m.upload.GatheredBytes()
@@ -112,16 +109,6 @@ func (b *batcher) take() (batch []*member) {
 	return batch
 }
 
-// untilProposal returns how long a fresh read may wait, to leave with a batch that is bound for the same home. It is 0 if there is none.
-func (b *batcher) untilProposal(ns *clusterpb.Namespace) time.Duration {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.unproposed[ns.GetReplicaSet().GetHome()] == 0 {
-		return 0
-	}
-	return b.beat
-}
-
 // busy reports whether at least half of the latest beats have had a batch.
 func (b *batcher) busy() bool {
 	b.mu.Lock()
@@ -152,11 +139,6 @@ func (b *batcher) send(batch []*member) {
 	for _, u := range unwritten {
 		recycle.Put(u.Data)
 	}
-	b.mu.Lock()
-	for _, m := range batch {
-		b.unproposed[m.ns.GetReplicaSet().GetHome()]--
-	}
-	b.mu.Unlock()
 	b.pl.net.Together(func() {
 		for _, e := range entries {
 			e.propose(b.pl)

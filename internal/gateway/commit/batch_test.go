@@ -120,21 +120,14 @@ func TestAClientThatLeavesDoesNotStopItsBatch(t *testing.T) {
 	}
 }
 
-func TestAFreshReadWaitsForABatchOnlyWhileOneIsComingAndNeverDependsOnIt(t *testing.T) {
+func TestAFreshReadNeverDependsOnABatch(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, nil, 0)
-	ns := r.maps.Map().Namespace(tiles)
 	first := r.beginSmall(t.Context(), putOf("first"), 100)
 	r.inOneBatch([]*smallPublish{first}, func() {})
 	r.inOneBatch([]*smallPublish{r.beginSmall(t.Context(), putOf("second"), 100)}, func() {
-		if wait := r.batches.untilProposal(ns); wait != DefaultBeat {
-			t.Errorf("beside a batch, a read may wait %v", wait)
-		}
 		r.wantFile(first.path, first.data) // The batch stays until this has been answered.
 	})
-	if wait := r.batches.untilProposal(ns); wait != 0 {
-		t.Errorf("after the batch, a read may wait %v", wait)
-	}
 }
 
 func TestABusyGatewayOfOneCoreTakesALargeBlockAtAPace(t *testing.T) {

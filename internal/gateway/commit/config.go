@@ -70,9 +70,8 @@ func New(c Config) *Pipeline {
 		transactionLife: cmp.Or(c.TransactionLife, defaultTransactionLife),
 		readingPatience: bind.ProgressTimeout,
 	}
-	pl.batches = batcher{pl: pl, beat: cmp.Or(c.Beat, DefaultBeat), unproposed: map[uint32]int{}}
+	pl.batches = batcher{pl: pl, beat: cmp.Or(c.Beat, DefaultBeat)}
 	pl.uploads = upload.Uploader{Limits: c.Limits, Packs: c.Packs, Leases: pl.leases, Spool: c.Spool, Cores: c.Cores, Busy: pl.batches.busy}
-	c.Namespaces.PiggybackOn(pl.batches.untilProposal)
 	return pl
 }
 

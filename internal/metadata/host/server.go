@@ -192,19 +192,8 @@ func (s *Server) handle(kind transport.Kind, serve func(call)) {
 			reply(nil, err)
 			return
 		}
-		if kind == route.KindQuery && !request.AnyReplica && !request.ThisReplica {
-			reply = withCommits(reply)
-		}
 		serve(call{request, s, reply})
 	})
-}
-
-// withCommits is for a fresh read, which is confirmed with the commits of its beat. Its answer waits a moment for
-// those to be applied, to leave with theirs.
-func withCommits(reply transport.Reply) transport.Reply {
-	return func(answer transport.Message, err error) {
-		reply(transport.Passenger{Message: answer, Wait: 2 * time.Millisecond}, err)
-	}
 }
 
 func (c call) answer(result route.Encodable, leader consensus.ReplicaID) {

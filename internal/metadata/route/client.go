@@ -11,7 +11,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -87,19 +86,13 @@ func (s *search) propose(ctx context.Context, command *pb.Command) (*pb.Result, 
 // Query asks a namespace's leader for a linearizable answer, and says which node gave it. An answer that
 // is an error comes back as both.
 func (c *Client) Query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, uint32, error) {
-	return c.query(ctx, ns, query, false, 0)
-}
-
-// QueryWithin is Query for a node that is about to propose something. The query leaves with that, or after `wait`.
-func (c *Client) QueryWithin(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, wait time.Duration) (*pb.Answer, error) {
-	answer, _, err := c.query(ctx, ns, query, false, wait)
-	return answer, err
+	return c.query(ctx, ns, query, false)
 }
 
 // QueryAny takes the answer of any replica that has one, so it needs no majority. An error is still linearizable.
 // It also returns the node that answered.
 func (c *Client) QueryAny(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, uint32, error) {
-	return c.query(ctx, ns, query, true, 0)
+	return c.query(ctx, ns, query, true)
 }
 
 // QueryReplica asks one replica, once, what its own rows say. They may be stale, and its group is not woken.
@@ -134,20 +127,29 @@ func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 	return answer, nil
 }
 
-func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, anyReplica bool, wait time.Duration) (*pb.Answer, uint32, error) {
-	answer, request := &pb.Answer{}, &metapb.Request{Group: ns.Id, Body: Encode(query), AnyReplica: anyReplica}
-	s := c.search(KindQuery, request, "namespace "+ns.Name, ns.Replicas)
-	s.wait, s.question = wait, query
+func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, anyReplica bool) (*pb.Answer, uint32, error) {
+	s, answer := c.inquiry(ns, query, anyReplica), &pb.Answer{}
 	if err := s.run(ctx, answer); err != nil {
 		return nil, 0, err
 	}
-	if err := c.corroborate(ctx, ns, query, answer); err != nil {
+	return s.check(ctx, answer)
+}
+
+func (c *Client) inquiry(ns *clusterpb.Namespace, query *pb.Query, anyReplica bool) *search {
+	s := c.search(KindQuery, &metapb.Request{Group: ns.Id, Body: Encode(query), AnyReplica: anyReplica}, "namespace "+ns.Name, ns.Replicas)
+	s.namespace, s.question = ns, query
+	return s
+}
+
+// check returns what Query does, given the answer that has come.
+func (s *search) check(ctx context.Context, answer *pb.Answer) (*pb.Answer, uint32, error) {
+	if err := s.corroborate(ctx, s.namespace, s.question, answer); err != nil {
 		return nil, 0, err
 	}
 	if answer.Error != nil {
 		return answer, 0, answer.Error
 	}
-	if !FitsQuery(answer, query) {
+	if !FitsQuery(answer, s.question) {
 		return nil, 0, s.misfit()
 	}
 	return answer, s.asked.Peer().Node, nil

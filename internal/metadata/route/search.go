@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -36,13 +37,12 @@ type search struct {
 	name     string
 	replicas []uint64
 	evidence *Evidence
-	// question is set if the request is a query of a namespace.
-	question *pb.Query
+	// These are set if the request is a query of a namespace.
+	namespace *clusterpb.Namespace
+	question  *pb.Query
 
 	// first is an attempt that was made before the search began to run. It is always read, since it may have been applied.
-	first *attempt
-	// wait is how long the first attempt at a query may wait for another message to its replica.
-	wait  time.Duration
+	first attempt
 	turn  int
 	asked consensus.ReplicaID
 	// silent is the last replica that gave no reply. Others may name it as leader for a while yet.
@@ -72,11 +72,15 @@ func (s *search) lookAgain() {
 	s.strayed = false
 }
 
+func (s *search) attemptTimeout() time.Duration {
+	return AttemptTimeout * time.Duration(1+len(s.request.Body)>>20)
+}
+
 func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) error }) error {
-	if s.first == nil && len(s.request.Body) > consensus.MaxCommandBytes-1024 {
+	if !s.first.made && len(s.request.Body) > consensus.MaxCommandBytes-1024 {
 		return errs.New(errs.Invalid, "the request is too large for one log entry of %d bytes; split it", consensus.MaxCommandBytes)
 	}
-	timeout := AttemptTimeout * time.Duration(1+len(s.request.Body)>>20)
+	timeout := s.attemptTimeout()
 	start, allowed := time.Now(), Timeout+timeout-AttemptTimeout
 	granted := s.grants.of(s.request.Group, s.question)
 	inTime := func() bool {
@@ -90,9 +94,9 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 	heard, _ := s.leaders.Load(s.request.Group)
 	hint, _ := heard.(consensus.ReplicaID)
 	var cause error
-	for attempt, pause := 1, firstPause; s.first != nil || len(s.replicas) > 0 && ctx.Err() == nil && inTime(); attempt++ {
+	for attempt, pause := 1, firstPause; s.first.made || len(s.replicas) > 0 && ctx.Err() == nil && inTime(); attempt++ {
 		var to consensus.ReplicaID
-		if s.first == nil && s.evidence.old() {
+		if !s.first.made && s.evidence.old() {
 			var err error
 			if to, err = s.renew(ctx, hint, start.Add(allowed)); err != nil {
 				return err
@@ -129,8 +133,8 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 
 // next asks the given replica, or else chooses one.
 func (s *search) next(ctx context.Context, to, hint consensus.ReplicaID, timeout time.Duration) (*metapb.Reply, error) {
-	if first := s.first; first != nil {
-		s.first = nil
+	if first := s.first; first.made {
+		s.first = attempt{}
 		return first.reply, first.err
 	}
 	if s.asked = to; to == 0 {

@@ -25,10 +25,9 @@ func (s *search) call(ctx context.Context) (data []byte, err error) {
 	if i := slices.IndexFunc(s.late, func(q lateCall) bool { return q.replica == s.asked }); i >= 0 {
 		pending, sent = s.late[i].Pending, s.late[i].sent
 		s.late = slices.Delete(s.late, i, i+1)
-	} else if pending, err = s.net.Begin(s.asked.Peer(), s.lane, s.kind, transport.Passenger{Message: s.request, Wait: s.wait}); err != nil {
+	} else if pending, err = s.net.Begin(s.asked.Peer(), s.lane, s.kind, s.request); err != nil {
 		return nil, err
 	}
-	s.wait = 0
 	if data, err = pending.Wait(ctx); errors.Is(err, transport.ErrPending) {
 		s.late = append(s.late, lateCall{pending, s.asked, sent})
 	}

@@ -6,39 +6,67 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// Start is ProposeOn for a small command and a caller that cannot wait, so that commands for many namespaces can leave
-// in one transport.Together. done is called once, and must not block.
+// Nearly every request is answered by the leader that was last heard of. So that attempt needs no goroutine, context or
+// timer, and only a request that it leaves open gets a goroutine, on which its search goes on.
+
+// Start is ProposeOn for a caller that cannot wait, so that commands for many namespaces can leave in one transport.Together.
+// done is called once, and must not block. The command must not be changed until then.
 func (c *Client) Start(ns *clusterpb.Namespace, command *pb.Command, on *Evidence, done func(*pb.Result, Doubt, error)) {
 	s := c.proposal(ns, command, on)
-	leader := c.Leader(ns.Id)
-	finish := func() {
+	s.start(func() {
 		result, err := s.propose(context.Background(), command)
 		done(result, s.doubt, err)
-	}
-	if leader == 0 || on.old() || c.net.Suspect(leader.Peer().Node) {
+	})
+}
+
+// StartQuery is Query, or QueryAny, for a caller that cannot wait. done is as in Start.
+func (c *Client) StartQuery(ns *clusterpb.Namespace, query *pb.Query, anyReplica bool, done func(answer *pb.Answer, node uint32, err error)) {
+	s := c.inquiry(ns, query, anyReplica)
+	s.start(func() {
+		ctx, answer := context.Background(), &pb.Answer{}
+		switch err := s.run(ctx, answer); {
+		case err != nil:
+			done(nil, 0, err)
+		case answer.Disputed: // The other replicas will be asked.
+			go func() { done(s.check(ctx, answer)) }()
+		default:
+			done(s.check(ctx, answer))
+		}
+	})
+}
+
+// start makes the first attempt, and then has finish run the search: on the link's goroutine if that has only to read the reply.
+func (s *search) start(finish func()) {
+	leader := s.Leader(s.request.Group)
+	if leader == 0 || s.evidence.old() || s.net.Suspect(leader.Peer().Node) || s.attemptTimeout() > AttemptTimeout {
 		go finish()
 		return
 	}
-	// Like any other, this call stays out if it is slow. A second copy would double the work of a leader that is behind.
-	if pending, err := c.net.Begin(leader.Peer(), transport.Calls, KindPropose, s.request); err == nil {
-		s.late = append(s.late, lateCall{pending, leader, time.Now()})
-	}
-	go func() {
-		s.asked = leader
-		reply, err := s.ask(context.Background(), AttemptTimeout)
-		s.first = &attempt{reply, err}
-		finish()
-	}()
+	s.asked = leader
+	s.net.Attempt(leader.Peer(), s.lane, s.kind, s.request, AttemptTimeout, func(data []byte, err error) {
+		// Like any other, this call stays out if it is slow. A second copy would double the work of a leader that is behind.
+		if pending, slow := errors.AsType[*transport.Pending](err); slow {
+			s.late = append(s.late, lateCall{pending, leader, time.Now().Add(-AttemptTimeout)})
+		}
+		reply, err := s.hear(data, err)
+		if s.first = (attempt{true, reply, err}); err == nil && !reply.Elsewhere {
+			finish()
+		} else {
+			go finish()
+		}
+	})
 }
 
 // attempt is what came of asking one replica.
 type attempt struct {
+	made  bool
 	reply *metapb.Reply
 	err   error
 }
@@ -48,6 +76,7 @@ func (s *search) hear(data []byte, err error) (*metapb.Reply, error) {
 	reply := &metapb.Reply{}
 	if err == nil {
 		err = reply.UnmarshalVT(data)
+		recycle.Put(data)
 	}
 	if err == nil {
 		return reply, nil

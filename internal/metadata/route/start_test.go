@@ -13,7 +13,7 @@ import (
 func TestAReplyThatHasComeIsReadThoughNoTimeIsLeft(t *testing.T) {
 	command := &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}
 	s := (&Client{}).proposal(&clusterpb.Namespace{Id: 1, Replicas: []uint64{1}}, command, nil)
-	s.first = &attempt{reply: &metapb.Reply{Body: Encode(&pb.Result{More: true})}}
+	s.first = attempt{made: true, reply: &metapb.Reply{Body: Encode(&pb.Result{More: true})}}
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
 	if result, err := s.propose(over, command); err != nil || !result.More {

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A write costs its two ends as much as a hundred frames do. So on a busy node the frames of the Calls lane wait for the node's
+// next beat, and then leave in one write for each link. A beat lasts as long as the node's open calls would take if each
+// were written alone, so waiting never limits a caller more than the writes would. Only time depends on this (journal 142).
+const (
+	// freeCalls may be open with no beat at all. That is more than one publish or read makes.
+	freeCalls   = 16
+	beatPerCall = 50 * time.Microsecond
+	longestBeat = 4 * time.Millisecond
+)
+
+// beat says when the outboxes of a Net write.
+type beat struct {
+	written atomic.Uint64
+	// open counts the unanswered calls of the Calls lane, to this node and from it.
+	open  atomic.Int64
+	corks atomic.Int32 // it changes only under mu
+
+	mu sync.Mutex
+	// corked outboxes write at the end of a Together, and waiting ones when the timer fires.
+	corked, waiting []*outbox
+	timer           *time.Timer
+	running         bool
+}
+
+func (b *beat) length() time.Duration {
+	return min(time.Duration(b.open.Load()-freeCalls)*beatPerCall, longestBeat)
+}
+
+// schedule is called when an outbox has a new frame, under its lock.
+func (b *beat) schedule(o *outbox, mayWait bool) {
+	if o.due || mayWait && o.waiting.Load() && b.corks.Load() == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case b.corks.Load() > 0:
+		o.due, b.corked = true, append(b.corked, o)
+	case mayWait && b.running:
+		if !o.waiting.Swap(true) {
+			b.waiting = append(b.waiting, o)
+		}
+	default:
+		// A frame that comes after a quiet beat waits for nothing.
+		o.due = true
+		if o.wakeWriter(); mayWait {
+			b.begin()
+		}
+	}
+}
+
+// begin starts a beat, if the node is busy enough for one.
+func (b *beat) begin() {
+	length := b.length()
+	switch b.running = length > 0; {
+	case !b.running:
+	case b.timer == nil:
+		b.timer = time.AfterFunc(length, b.end)
+	default:
+		b.timer.Reset(length)
+	}
+}
+
+func (b *beat) end() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.running = false; len(b.waiting) > 0 {
+		b.begin()
+	}
+	for _, o := range b.waiting {
+		o.waiting.Store(false)
+		o.wakeWriter()
+	}
+	clear(b.waiting)
+	b.waiting = b.waiting[:0]
+}
+
+// Together has all that send sends and answers leave in one write for each link, as soon as it returns. It holds up the
+// node's other messages too, so send must be brief, and must not block.
+func (n *Net) Together(send func()) {
+	n.beat.cork()
+	defer n.beat.uncork()
+	send()
+}
+
+func (b *beat) cork() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.corks.Add(1)
+}
+
+// uncork does not wait for other corks, which could overlap for ever.
+func (b *beat) uncork() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.corks.Add(-1)
+	for _, o := range b.corked {
+		o.wakeWriter()
+	}
+	clear(b.corked)
+	b.corked = b.corked[:0]
+}
+
+// Messages counts this node's writes to its links, each of any number of frames, and the two directions of its streams.
+func (n *Net) Messages() uint64 { return n.beat.written.Load() }
