@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -48,6 +49,8 @@ import (
 var (
 	firstSeed = flag.Uint64("seeds.first", 1, "the first seed to run")
 	seedCount = flag.Uint64("seeds.count", 200, "how many seeds to run; a single one prints its log")
+	// A change that should alter no result and no row is checked by comparing these lines with those of the build before it.
+	printDigests = flag.Bool("seeds.digests", false, "print a digest of each seed's results, and one of its rows")
 )
 
 const (
@@ -116,6 +119,9 @@ func runSeeds(t *testing.T, prepare func(*sim)) map[string]int {
 				t.Errorf("seed %d, entry %d: %v\nreplay with: make seeds FIRST=%d SEEDS=1", seed, s.index(), err, seed)
 			}
 			mu.Lock()
+			if *printDigests {
+				fmt.Println("digests", t.Name(), seed, s.digests())
+			}
 			for path := range s.reached {
 				reached[path]++
 			}
@@ -333,6 +339,15 @@ func (s *sim) checkTwin() {
 			twin.restart()
 		}
 	}
+}
+
+func (s *sim) digests() string {
+	results, rows := xxh3.New(), xxh3.New()
+	for _, l := range s.log {
+		_, _ = results.Write(fuzztest.Encode(l.result))
+		_, _ = rows.Write(l.rows)
+	}
+	return fmt.Sprintf("%d %016x %016x", len(s.log), results.Sum64(), rows.Sum64())
 }
 
 func (s *sim) story() string {
