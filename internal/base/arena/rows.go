@@ -1,0 +1,98 @@
+package arena
+
+import pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+
+func (a *Arena) file(m *pb.File, data []byte) error {
+	f := fields{rest: data}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | number:
+			m.Birth = f.number
+		case 2<<3 | number:
+			m.Size = f.number
+		case 3<<3 | counted:
+			f.err = block(a.blocks.Add(&m.Blocks), f.bytes)
+		case 4<<3 | counted:
+			m.ContentType = f.text()
+		case 6<<3 | number:
+			m.UnixMs = int64(f.number)
+		case 7<<3 | number:
+			m.Created = f.number
+		default:
+			f.err = m.UnmarshalVT(f.whole)
+		}
+	}
+	return f.err
+}
+
+func (a *Arena) history(m *pb.History, data []byte) error {
+	f := fields{rest: data}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | number:
+			m.LoggedMs = f.number
+		case 2<<3 | counted:
+			f.err = a.version(a.Versions.Add(&m.Versions), f.bytes)
+		default:
+			f.err = m.UnmarshalVT(f.whole)
+		}
+	}
+	return f.err
+}
+
+func historyTime(m *pb.HistoryTime, data []byte) error {
+	f := fields{rest: data}
+	for f.next() {
+		switch f.tag {
+		case 2<<3 | counted:
+			// The versions, of which the generated code would keep a copy.
+		default:
+			f.err = m.UnmarshalVT(f.whole)
+		}
+	}
+	return f.err
+}
+
+func (a *Arena) version(m *pb.Version, data []byte) error {
+	f := fields{rest: data}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | number:
+			m.UnixMs = int64(f.number)
+		case 3<<3 | counted:
+			m.Message = f.text()
+		case 5<<3 | counted:
+			m.Author = f.text()
+		case 6<<3 | number:
+			m.Changes = f.number
+		case 7<<3 | number:
+			m.ChangesBefore = f.number
+		case 8<<3 | counted:
+			f.err = changed(a.Changed.Add(&m.Listed), f.bytes)
+		case 12<<3 | counted:
+			m.Committer = f.text()
+		default:
+			f.err = m.UnmarshalVT(f.whole)
+		}
+	}
+	return f.err
+}
+
+func changed(m *pb.Changed, data []byte) error {
+	f := fields{rest: data}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | counted:
+			m.Path = f.text()
+		case 3<<3 | number:
+			m.Birth = f.number
+		case 4<<3 | number:
+			m.Size = f.number
+		case 5<<3 | counted:
+			m.Hashes = f.bytes
+		default:
+			f.err = m.UnmarshalVT(f.whole)
+		}
+	}
+	return f.err
+}
