@@ -57,11 +57,11 @@ func (s *Server) openReplica(group uint64, rows *tables.Reader) (*replica, error
 }
 
 func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
-	decoded := r.server.ahead.take(entry)
-	if decoded.IsPiece() {
-		defer r.pieces.took(time.Now())
+	began := time.Now()
+	result := r.machine.Apply(batch, index, entry)
+	if r.machine.AppliedPiece() {
+		r.pieces.took(began)
 	}
-	result := r.machine.ApplyDecoded(batch, index, decoded)
 	return appliedEntry{result, r.results.add(index, sumOfResult(result), route.SumOf(r.machine.Trouble()))}
 }
 

@@ -75,7 +75,6 @@ type Server struct {
 	agenda   agenda
 	news     lastNews
 	garbage  garbage
-	ahead    decodedAhead
 	batches  *admission.Limiter
 	room     room
 	root     rootMaps
@@ -255,7 +254,7 @@ func (s *Server) propose(c call) {
 	r.stamping.Lock()
 	defer r.stamping.Unlock()
 	entry := r.stamp(c.Body)
-	s.host.Propose(c.Group, entry, s.ahead.add(entry, done))
+	s.host.Propose(c.Group, entry, done)
 }
 
 func (s *Server) proposeToRoot(body []byte, done func(any, error)) {

@@ -26,6 +26,7 @@ func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 	}
 	s.unentered = s.leftOut(batch.GetPacks())
 	results := make([]*pb.Result, 0, len(batch.GetCommands()))
+	s.successes = make([]success, len(batch.GetCommands()))
 	for _, command := range batch.GetCommands() {
 		if len(results) > 0 && room.spent() {
 			break
@@ -70,15 +71,34 @@ func recursive(c *pb.Change) bool { return c.GetChange().GetRecursive() }
 
 // expectRows names the rows that a batch is likely to read.
 func (s step) expectRows(batch *pb.Batch) {
-	var key []byte
 	for _, command := range batch.GetCommands() {
-		for _, change := range command.GetCommit().GetChanges() {
-			key = append(append(key[:0], tableFiles), change.GetChange().GetPath()...)
-			s.rows.Expect(key)
-			for _, b := range change.GetBlocks() {
-				key = append(append(key[:0], tableBlocks), b.GetSha256()...)
-				s.rows.Expect(key)
+		s.eachKeyRead(command.GetCommit(), s.rows.Expect)
+	}
+}
+
+// EachKeyRead visits the keys of the files and blocks that an entry's commits are likely to read. Each is valid until the next.
+// It needs no state, so any goroutine may call it ahead of time.
+func EachKeyRead(entry []byte, visit func(key []byte)) {
+	memory := scratches.Get().(*scratch)
+	defer memory.giveBack()
+	command := &memory.decoded.read(&memory.arena, entry).command
+	memory.eachKeyRead(command.GetCommit(), visit)
+	for _, member := range command.GetBatch().GetCommands() {
+		memory.eachKeyRead(member.GetCommit(), visit)
+	}
+}
+
+func (s *scratch) eachKeyRead(commit *pb.Commit, visit func(key []byte)) {
+	for _, c := range commit.GetChanges() {
+		for _, path := range [...]string{c.GetChange().GetPath(), c.GetChange().GetCopy().GetFrom()} {
+			if path != "" {
+				s.key = append(append(s.key[:0], tableFiles), path...)
+				visit(s.key)
 			}
+		}
+		for _, b := range c.GetBlocks() {
+			s.key = append(append(s.key[:0], tableBlocks), b.GetSha256()...)
+			visit(s.key)
 		}
 	}
 }

@@ -20,11 +20,11 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if commit.Transaction != "" {
 		return s.stage(commit, id, froze)
 	}
-	var fingerprint []byte
+	var published contents
 	if commit.Options.GetIdempotencyKey() != "" || len(commit.Call) > 0 {
-		fingerprint = addChanges(nil, commit.Changes)
+		published = contents{addChanges(nil, commit.Changes), s.doorHeadersOf(nil)}
 	}
-	call, published := newCall(commit.Call, fingerprint, commit.Attempt), contents{fingerprint, s.doorHeadersOf(nil)}
+	call := newCall(commit.Call, published.fingerprint, commit.Attempt)
 	if decided := cmp.Or(s.replayCall(call), s.prejudge(commit.Options, published)); decided != nil {
 		return decided
 	}
@@ -32,7 +32,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := s.checkCompletion(completed); err != nil {
 		return failed(err)
 	}
-	p := s.newPlan(s.head(), piecesPerEntry)
+	p := s.small.begin(s, s.head(), piecesPerEntry)
 	switch err := p.addAll(commit.Changes); {
 	case errors.Is(err, errPlanFull):
 		return &pb.Result{TooLarge: true, Error: errs.New(errs.Invalid, "the commit is too large for one entry")}
@@ -67,7 +67,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	}
 	s.complete(completed, s.header.Head)
 	s.recordCall(call, s.header.Head)
-	return succeeded(s.header.Head)
+	return s.madeVersion(s.header.Head)
 }
 
 func restores(change *pb.Change) bool { return change.Change.GetRestore() != nil }
@@ -96,10 +96,10 @@ func (s step) prejudge(options *varvepb.CommitOptions, c contents) *pb.Result {
 // newVersion moves the head. listed is as for addVersion.
 func (s step) newVersion(options *varvepb.CommitOptions, c contents, changes uint64, listed bool) {
 	h := s.header
-	s.addVersion(&pb.Version{
-		UnixMs: s.unixMs, Message: options.GetMessage(), Author: options.GetAuthor(), Committer: options.GetCommitter(),
-		Changes: changes, ChangesBefore: h.Changes,
-	}, listed)
+	version := s.arena.Versions.New()
+	version.Message, version.Author, version.Committer = options.GetMessage(), options.GetAuthor(), options.GetCommitter()
+	version.UnixMs, version.Changes, version.ChangesBefore = s.unixMs, changes, h.Changes
+	s.addVersion(version, listed)
 	h.Changes += changes
 	s.useKey(options.GetIdempotencyKey(), c.compared(options))
 }
@@ -110,7 +110,7 @@ func (s step) change(path string, before, after *pb.File, by layer) {
 	if before == nil && after == nil {
 		return
 	}
-	s.addChange(by.birth, path, describeDeath(before, after == nil))
+	s.addChange(by.birth, path, s.describeDeath(before, after == nil))
 	if before != nil {
 		s.batch.Put(deadFileKey(path, by.birth), before)
 		s.header.HistoricalBytes += before.Size

@@ -56,7 +56,7 @@ func (s step) setYields(lease *pb.Lease, path string, intent *pb.Intent, yields 
 
 func addConflict(l *pb.StagedCommit, path string) {
 	if i, found := slices.BinarySearch(l.Conflicts, path); !found && len(l.Conflicts) < maxPathsInError {
-		l.Conflicts = slices.Insert(l.Conflicts, i, path)
+		l.Conflicts = slices.Insert(l.Conflicts, i, strings.Clone(path)) // Else it would keep its whole entry in memory.
 	}
 }
 

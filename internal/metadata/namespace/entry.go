@@ -3,6 +3,7 @@ package namespace
 import (
 	"fmt"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -16,27 +17,28 @@ func NewEntry(atLevel uint32, loggedMs uint64, command []byte) *pb.Entry {
 	return &pb.Entry{Format: EntryFormat, Level: atLevel, LoggedMs: loggedMs, Command: command, SinceFormat4: atLevel == level.Zero}
 }
 
-// Decoded is an Entry that is ready to be applied, once.
-type Decoded struct {
+// decoded is an Entry that is ready to be applied, once.
+type decoded struct {
 	entry                pb.Entry
 	command              pb.Command
 	entryErr, commandErr error
 }
 
-// Decode needs no state, so any goroutine may do it ahead of time.
-func Decode(data []byte) *Decoded {
-	d := &Decoded{}
-	if d.entryErr = d.entry.UnmarshalVT(data); d.entryErr == nil {
-		d.commandErr, d.entry.Command = d.command.UnmarshalVT(d.entry.Command), nil
+func (d *decoded) read(a *arena.Arena, data []byte) *decoded {
+	if d.entryErr = a.Unmarshal(&d.entry, data); d.entryErr == nil {
+		d.commandErr = a.UnmarshalCommand(&d.command, &d.entry)
 	}
 	return d
 }
 
-// IsPiece reports whether the entry does a piece of large work, and nothing else that takes long.
-func (d *Decoded) IsPiece() bool { return d.command.GetAdvance() != nil || d.command.GetVouch() != nil }
+// decode is for an entry that is only looked at.
+func decode(data []byte) *decoded { return new(decoded).read(&arena.Arena{}, data) }
+
+// isPiece reports whether the entry does a piece of large work, and nothing else that takes long.
+func (d *decoded) isPiece() bool { return d.command.GetAdvance() != nil || d.command.GetVouch() != nil }
 
 // checkRules fails for an entry that this build cannot apply as every other replica does.
-func (d *Decoded) checkRules() error {
+func (d *decoded) checkRules() error {
 	if d.entryErr != nil || d.entry.Format != EntryFormat {
 		return fmt.Errorf("it has format %d, and this build reads %d", d.entry.Format, EntryFormat)
 	}

@@ -66,9 +66,8 @@ func (s step) raiseOldest() {
 	}
 	b, rows := s.budget(), s.rows.Scan(historyKey(h.Oldest+1), tables.After(tableKey(tableVersions)))
 	defer rows.Close()
-	for rows.Valid() {
-		next := &pb.HistoryTime{}
-		rows.Read(next)
+	for next := new(pb.HistoryTime); rows.Valid(); next.LoggedMs = 0 {
+		rows.Read(s.arena.Into(next))
 		if h.NextExpiryMs = later(next.LoggedMs, h.Settings.GetKeepForMs()); h.NextExpiryMs > h.LoggedMs {
 			return
 		}
@@ -91,7 +90,7 @@ func (s step) expireChanges() {
 	if bytes.Equal(from, end) {
 		return
 	}
-	for version, changed := range changesFrom(s.rows, from, h.Oldest) {
+	for version, changed := range changesFrom(s.rows, &s.arena, from, h.Oldest) {
 		if !first && b.spent() {
 			h.DisposedTo = numberTextKey(tableVersions, version, changed.Path)
 			return

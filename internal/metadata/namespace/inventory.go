@@ -97,7 +97,7 @@ func withoutBlocks(pack *blockpb.Pack) *blockpb.Pack {
 func HeldInLog(rows *tables.Reader, entries [][]byte, node uint32) *pb.Held {
 	var packs []*blockpb.Pack
 	for _, entry := range entries {
-		command := &Decode(entry).command
+		command := &decode(entry).command
 		for _, pack := range slices.Concat(command.GetCommit().GetPacks(), command.GetBatch().GetPacks(), command.GetSwap().GetPacks()) {
 			packs = append(packs, withoutBlocks(pack))
 		}

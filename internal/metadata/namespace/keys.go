@@ -67,11 +67,13 @@ func Parts() []string {
 // numberedBytes is the length of a table's byte and one number.
 const numberedBytes = 1 + 8
 
+// A key of up to usualKeyBytes is made on its user's stack.
+const usualKeyBytes = 128
+
 func tableKey(table byte) []byte { return []byte{table} }
 
 func textKey[T string | []byte](table byte, text T) []byte {
-	key := make([]byte, 0, 1+len(text)+deathBytes)
-	return append(append(key, table), text...)
+	return append(append(make([]byte, 0, usualKeyBytes), table), text...)
 }
 
 func numberKey(table byte, numbers ...uint64) []byte {
@@ -83,7 +85,7 @@ func numberKey(table byte, numbers ...uint64) []byte {
 }
 
 func numberTextKey[T string | []byte](table byte, number uint64, text T) []byte {
-	key := append(make([]byte, 0, numberedBytes+len(text)), table)
+	key := append(make([]byte, 0, usualKeyBytes), table)
 	return append(binary.BigEndian.AppendUint64(key, number), text...)
 }
 

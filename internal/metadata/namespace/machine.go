@@ -11,12 +11,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -37,8 +37,8 @@ type Machine struct {
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
 	garbage   Garbage
-	// touched has a *blockRows between entries, which an idle namespace loses to the garbage collector.
-	touched sync.Pool
+	// wasPiece is for AppliedPiece.
+	wasPiece bool
 	// unsaved is empty between entries.
 	unsaved pb.History
 	// shortOfRoom is what the entry that is being applied says, or else the last.
@@ -64,7 +64,6 @@ func Open(rows *tables.Reader) (*Machine, error) {
 	if err := level.Check(m.header.Level); err != nil {
 		return nil, err
 	}
-	m.touched.New = func() any { return &blockRows{} }
 	m.outcomes, m.owedBytes = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit)
 	m.leftWeak = leftWeak(rows, m.header)
 	return m, rows.Err()
@@ -155,6 +154,7 @@ func (m *Machine) Trouble() *pb.Header {
 // step is the application of one entry.
 type step struct {
 	*Machine
+	*scratch
 	batch    *tables.Batch
 	rows     *tables.Reader
 	blocks   *blockRows
@@ -171,11 +171,9 @@ type step struct {
 
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
-	return m.ApplyDecoded(batch, index, Decode(data))
-}
-
-// ApplyDecoded is Apply for an entry that has been decoded.
-func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *pb.Result {
+	memory := scratches.Get().(*scratch)
+	defer memory.giveBack()
+	d := memory.decoded.read(&memory.arena, data)
 	entry, command := &d.entry, &d.command
 	if err := d.checkRules(); err != nil {
 		// To skip an entry that another replica can read would make the two differ.
@@ -185,9 +183,7 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	if d.commandErr != nil {
 		return failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
 	}
-	s := step{Machine: m, batch: batch, rows: &batch.Reader, blocks: m.touched.Get().(*blockRows), index: index, unixMs: entry.UnixMs, loggedBy: formatOf(entry)}
-	defer m.touched.Put(s.blocks)
-	defer s.blocks.reset()
+	s := step{Machine: m, scratch: memory, batch: batch, rows: &batch.Reader, blocks: &memory.touched, index: index, unixMs: entry.UnixMs, loggedBy: formatOf(entry)}
 	if s.header.Level < entry.Level {
 		s.takeUpOldRaises()
 		s.header.Level = entry.Level
@@ -195,10 +191,11 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	s.recheckRaises()
-	if d.IsPiece() {
+	if m.wasPiece = d.isPiece(); m.wasPiece {
 		s.halvings = int(min(entry.Halvings, MaxHalvings))
 	}
 	started := s.budget().used()
+	defer m.garbage.cloneBeyond(m.garbage)
 	var result *pb.Result
 	if command.Request != nil {
 		result = s.once(command)
@@ -222,6 +219,19 @@ func (m *Machine) ApplyDecoded(batch *tables.Batch, index uint64, d *Decoded) *p
 		result.Outcome.LoggedMs = s.header.LoggedMs
 	}
 	return result
+}
+
+// AppliedPiece reports whether the last entry did a piece of large work, and nothing else that takes long.
+func (m *Machine) AppliedPiece() bool { return m.wasPiece }
+
+// cloneBeyond ends an entry, whose packs lie in its scratch.
+func (g *Garbage) cloneBeyond(before Garbage) {
+	for _, added := range [...][]*blockpb.Pack{g.Packs[len(before.Packs):], g.Early[len(before.Early):]} {
+		for i, pack := range added {
+			added[i] = withoutBlocks(pack).CloneVT()
+			added[i].PassedOver = pack.PassedOver
+		}
+	}
 }
 
 // Finish writes the rows that are kept in memory. Call it before each batch commits.

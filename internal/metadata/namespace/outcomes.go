@@ -17,6 +17,8 @@ const (
 	birthSpanMs = 512
 	// A span's index is dropped once it has gone unused for so long.
 	indexLifeMs = 3000
+	// An entry leaves this much memory for results to the next.
+	keptResultBytes = 4 << 10
 )
 
 // outcomes finds and records what became of requests. An entry writes one row for all those that were born in the same
@@ -29,6 +31,8 @@ type outcomes struct {
 	emptyFrom uint64
 	// unsaved are the spans that the entry has added to.
 	unsaved []*spanIndex
+	// encoded holds their results.
+	encoded []byte
 }
 
 type requestKey [8 + NonceBytes]byte
@@ -63,13 +67,21 @@ func (o *outcomes) indexOf(rows *tables.Reader, id *varvepb.RequestId) *spanInde
 	span := id.BirthMs / birthSpanMs
 	index := o.spans[span]
 	if index == nil {
-		index = &spanIndex{span: span, entries: map[requestKey]uint64{}}
+		index = &spanIndex{span: span, entries: make(map[requestKey]uint64, o.spans[span-1].requests())}
 		if o.spans[span] = index; span < o.emptyFrom {
 			rows.Uncounted(func() { index.load(rows) })
 		}
 	}
 	index.usedMs = o.nowMs
 	return index
+}
+
+// requests is 0 for a span that is not indexed.
+func (index *spanIndex) requests() int {
+	if index == nil {
+		return 0
+	}
+	return len(index.entries)
 }
 
 func (index *spanIndex) load(rows *tables.Reader) {
@@ -116,7 +128,10 @@ func resultIn(row *pb.Outcomes, key requestKey) (encoded []byte, found bool) {
 
 func (o *outcomes) add(rows *tables.Reader, entry uint64, id *varvepb.RequestId, result *pb.Result) {
 	index, key := o.indexOf(rows, id), keyOfRequest(id)
-	encoded, err := result.MarshalVT()
+	start, size := len(o.encoded), result.SizeVT()
+	o.encoded = slices.Grow(o.encoded, size)[:start+size]
+	encoded := o.encoded[start:]
+	_, err := result.MarshalToSizedBufferVT(encoded)
 	if rows.Fail(err); len(index.unsaved.Results) == 0 {
 		o.unsaved = append(o.unsaved, index)
 	}
@@ -132,6 +147,9 @@ func (o *outcomes) save(batch *tables.Batch, entry uint64) {
 		row.Requests, row.Results = row.Requests[:0], slices.Delete(row.Results, 0, len(row.Results))
 	}
 	o.unsaved = slices.Delete(o.unsaved, 0, len(o.unsaved))
+	if o.encoded = o.encoded[:0]; cap(o.encoded) > keptResultBytes {
+		o.encoded = nil
+	}
 }
 
 // passTime begins an entry.

@@ -38,6 +38,8 @@ type plan struct {
 	// lease is the transaction that the edits are for, or 0 if they are to make a version.
 	lease uint64
 	edits map[string]*edit
+	// edited has their paths.
+	edited []string
 	// changeID is that of the change being planned.
 	changeID []byte
 	// lastCopied is the version that made the youngest file that it copies or puts back.
@@ -70,19 +72,30 @@ type edit struct {
 	moved bool
 }
 
-func (s step) newPlan(base tree, pieces int) *plan {
-	return &plan{step: s, base: base, edits: map[string]*edit{}, started: s.budget().used(), room: pieces * s.pieceWork >> s.halvings}
+func (s step) newPlan(base tree, pieces int) *plan { return new(plan).begin(s, base, pieces) }
+
+// begin may be given a plan that has been used before.
+func (p *plan) begin(s step, base tree, pieces int) *plan {
+	p.reset()
+	p.step, p.base, p.started, p.room = s, base, s.budget().used(), pieces*s.pieceWork>>s.halvings
+	return p
+}
+
+// reset keeps the memory of a small plan. Clearing a map costs by its greatest size.
+func (p *plan) reset() {
+	if p.edits == nil || len(p.edited) > maxListedChanges {
+		p.edits, p.edited = map[string]*edit{}, nil
+	}
+	clear(p.edits)
+	clear(p.edited)
+	*p = plan{edits: p.edits, edited: p.edited[:0]}
 }
 
 func (p *plan) work() int { return p.budget().used() - p.started + p.promised }
 
 func (p *plan) paths() []string {
-	paths := make([]string, 0, len(p.edits))
-	for path := range p.edits {
-		paths = append(paths, path)
-	}
-	slices.Sort(paths)
-	return paths
+	slices.Sort(p.edited)
+	return p.edited
 }
 
 // overfull reports whether the plan has all that one entry may carry out.
@@ -116,7 +129,8 @@ func (p *plan) add(c *pb.Change, from string) error {
 	p.checkEtag(change.Path, c.IfEtag)
 	p.checkSeen(change.Path, change.IfSeen)
 	if put := change.GetPut(); put != nil {
-		file := &pb.File{Blocks: c.Blocks, ContentType: put.ContentType, Metadata: metadataList(put.Metadata), Object: c.Object}
+		file := p.arena.Files.New()
+		file.Blocks, file.ContentType, file.Metadata, file.Object = c.Blocks, put.ContentType, metadataList(put.Metadata), c.Object
 		for _, b := range c.Blocks {
 			file.Size += uint64(b.Size)
 		}
@@ -255,14 +269,15 @@ func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
 	if p.lastCopied = max(p.lastCopied, publicVersion(file)); file.Birth == unborn {
 		p.ownCopied = append(p.ownCopied, from)
 	}
-	copied := &pb.File{Size: file.Size, Blocks: file.Blocks, ContentType: file.ContentType, Metadata: file.Metadata, Object: file.Object}
+	copied := p.arena.Files.New()
+	copied.Size, copied.Blocks, copied.ContentType, copied.Metadata, copied.Object = file.Size, file.Blocks, file.ContentType, file.Metadata, file.Object
 	return p.write(to, copied, ifVersion, file.Birth == unborn)
 }
 
 func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded bool) error {
 	e := p.edits[path]
 	if e == nil {
-		e = &edit{}
+		e = p.editRoom.New()
 		if !p.deferred {
 			e.before = p.base.file(path)
 		}
@@ -285,7 +300,7 @@ func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded boo
 // addEdit counts the rows that a path has already, since to change it is to write them again: a file that dies moves to
 // another table, and a spill's deletion keeps what the spill has written there.
 func (p *plan) addEdit(path string, e *edit) {
-	p.edits[path] = e
+	p.edits[path], p.edited = e, append(p.edited, path)
 	p.bytes += e.before.SizeVT()
 	if p.lease == 0 {
 		p.bytes += p.bytesToMeet(path)
@@ -296,7 +311,9 @@ func (p *plan) addEdit(path string, e *edit) {
 
 func (p *plan) delete(path string, file *pb.File) {
 	if p.edits[path] == nil {
-		p.addEdit(path, &edit{before: file})
+		e := p.editRoom.New()
+		e.before = file
+		p.addEdit(path, e)
 	}
 	p.edits[path].deletes = true
 	p.promised += editWork

@@ -39,7 +39,7 @@ func (s step) nameChanges(t *pb.Transaction, changes []*pb.Change) {
 func markStale(l *pb.StagedCommit, path string) {
 	i, found := slices.BinarySearch(l.Stale, path)
 	if !found {
-		l.Stale = slices.Insert(l.Stale, i, path)
+		l.Stale = slices.Insert(l.Stale, i, strings.Clone(path)) // Else it would keep its whole entry in memory.
 	}
 	if i == 0 {
 		l.ReplannedTo = nil

@@ -97,7 +97,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 			jobs[0].CopiesHead = commit.CopiesHead
 		}
 		if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && commit.Awaited {
-			return await(jobs[0], &pb.Waiter{Request: id, Change: commit.Changes[0].Change, DatedRef: commit.Changes[0].DatedRef, Call: call.name})
+			return await(jobs[0], &pb.Waiter{Request: id.CloneVT(), Change: commit.Changes[0].Change.CloneVT(), DatedRef: commit.Changes[0].DatedRef, Call: call.name})
 		}
 		p.markConditions(commit.Changes)
 		err = s.intend(lease, p)

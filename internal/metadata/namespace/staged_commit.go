@@ -58,7 +58,7 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 		return failed(errBusy(ref))
 	}
 	options := cmp.Or(commit.Options, &varvepb.CommitOptions{})
-	options.RequestId, options.Author = id, cmp.Or(options.Author, t.Author)
+	options.RequestId, options.Author = id.CloneVT(), cmp.Or(options.Author, t.Author)
 	t.OnConflict = commit.OnConflict
 	if commit.Unconfirmed != nil {
 		return s.refuseUnconfirmed(lease, options, commit.Unconfirmed)

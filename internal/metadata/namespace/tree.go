@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -28,6 +29,8 @@ type tree struct {
 	withTombstones bool
 	// versions, if set, spares reading a row again for each version in it.
 	versions *versionReader
+	// arena, if set, holds the files that are read.
+	arena *arena.Arena
 }
 
 // layer is the intents of a transaction: the reader's own, or those of a commit that is still being folded.
@@ -55,7 +58,11 @@ func treeOf(rows *tables.Reader, h *pb.Header, lease *pb.Lease) tree {
 	return t
 }
 
-func (s step) head() tree { return treeAt(s.rows, s.header, s.header.Head) }
+func (s step) head() tree {
+	t := treeAt(s.rows, s.header, s.header.Head)
+	t.arena = &s.arena
+	return t
+}
 
 // has tells what a transaction reads from what it commits, which differ where a conflict was resolved.
 func (l layer) has(intent *pb.Intent) bool {
@@ -91,10 +98,23 @@ func (t tree) file(path string) *pb.File {
 	if intent, l := t.intent(path); intent != nil {
 		return l.file(intent)
 	}
-	if file := (&pb.File{}); t.rows.Get(textKey(tableFiles, path), file) && file.Birth <= t.at {
+	if file := t.livingFile(path); file != nil && file.Birth <= t.at {
 		return file
 	}
 	return t.deadFile(path)
+}
+
+// livingFile returns what the table of files has at a path, or nil.
+func (t tree) livingFile(path string) (file *pb.File) {
+	if t.arena != nil {
+		file = t.arena.Files.New()
+	} else {
+		file = &pb.File{}
+	}
+	if !t.rows.Get(textKey(tableFiles, path), t.arena.Into(file)) {
+		return nil
+	}
+	return file
 }
 
 // deadFile returns the file that a path had at this version, if that has since died.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -38,7 +39,7 @@ func (s step) addVersion(version *pb.Version, listed bool) {
 	}
 	s.header.Head++
 	s.noteSetback(version)
-	if s.unsaved.Versions = append(s.unsaved.Versions, version); !listed {
+	if s.unsaved.Versions = s.arena.Versions.Append(s.unsaved.Versions, version); !listed {
 		s.saveHistory()
 	}
 }
@@ -57,7 +58,7 @@ func (s step) noteSetback(head *pb.Version) {
 // addChange must come in the order of their paths for the changes of a version that lists them.
 func (s step) addChange(version uint64, path string, changed *pb.Changed) {
 	if n := len(s.unsaved.Versions); n > 0 && version == s.header.Head {
-		changed.Path, s.unsaved.Versions[n-1].Listed = path, append(s.unsaved.Versions[n-1].Listed, changed)
+		changed.Path, s.unsaved.Versions[n-1].Listed = path, s.arena.Changed.Append(s.unsaved.Versions[n-1].Listed, changed)
 	} else {
 		s.batch.Put(numberTextKey(tableVersions, version, path), changed)
 	}
@@ -73,12 +74,15 @@ func (s step) saveHistory() {
 }
 
 // describeDeath says what a change did to the file that was there, which may be nil.
-func describeDeath(dead *pb.File, deleted bool) *pb.Changed {
-	changed := &pb.Changed{Birth: dead.GetBirth(), Size: dead.GetSize(), Deleted: deleted}
+func (s step) describeDeath(dead *pb.File, deleted bool) *pb.Changed {
+	changed := s.arena.Changed.New()
+	changed.Birth, changed.Size, changed.Deleted = dead.GetBirth(), dead.GetSize(), deleted
 	if deleted {
 		changed.Created = dead.Created
 	}
-	if blocks := dead.GetBlocks(); len(blocks) <= maxCarriedHashes {
+	if blocks := dead.GetBlocks(); len(blocks) == 1 {
+		changed.Hashes = blocks[0].Sha256
+	} else if len(blocks) <= maxCarriedHashes {
 		for _, b := range blocks {
 			changed.Hashes = append(changed.Hashes, b.Sha256...)
 		}
@@ -115,15 +119,18 @@ func readVersion(rows *tables.Reader, version uint64) *pb.Version {
 }
 
 // changesFrom yields changes with their versions, up to a version. They come in the order of (version, path), and begin
-// at a key of that form.
-func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
+// at a key of that form. The arena may be nil.
+func changesFrom(rows *tables.Reader, a *arena.Arena, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
 	return func(yield func(uint64, *pb.Changed) bool) {
 		cursor := rows.Scan(from, tables.After(tableKey(tableVersions)))
 		defer cursor.Close()
+		row := &pb.History{}
 		for more := true; more && cursor.Valid(); cursor.Next() {
 			key := cursor.Key()
 			if isHistory(key) {
-				more = yieldListed(cursor, from, upTo, yield) && numberOf(key) < upTo
+				row.Versions = nil
+				cursor.Read(a.Into(row))
+				more = yieldListed(row, firstVersion(key, row), from, upTo, yield) && numberOf(key) < upTo
 			} else {
 				more = numberOf(key) <= upTo && yield(numberOf(key), readChanged(cursor))
 			}
@@ -131,11 +138,9 @@ func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64
 	}
 }
 
-func yieldListed(cursor *tables.Cursor, from []byte, upTo uint64, yield func(uint64, *pb.Changed) bool) bool {
-	row := &pb.History{}
-	cursor.Read(row)
+func yieldListed(row *pb.History, first uint64, from []byte, upTo uint64, yield func(uint64, *pb.Changed) bool) bool {
 	for i, v := range row.Versions {
-		version := firstVersion(cursor.Key(), row) + uint64(i)
+		version := first + uint64(i)
 		for _, changed := range v.Listed {
 			before := version < numberOf(from) || version == numberOf(from) && bytes.Compare([]byte(changed.Path), from[numberedBytes:]) < 0
 			if !before && (version > upTo || !yield(version, changed)) {

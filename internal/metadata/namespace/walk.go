@@ -179,7 +179,7 @@ func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 		expired.Close()
 	}
 	first := slices.MaxFunc([][]byte{numberKey(tableVersions, after+1), t.header.DisposedTo}, bytes.Compare)
-	for _, changed := range changesFrom(t.rows, first, upTo) {
+	for _, changed := range changesFrom(t.rows, nil, first, upTo) {
 		if !note(changed.Path) {
 			break
 		}

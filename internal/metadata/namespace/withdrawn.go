@@ -28,7 +28,7 @@ func (q query) withdrawn(asked *pb.Query) bool {
 
 // MayWithdraw reports whether an entry may delete the namespace, or remove a snapshot that a query reads.
 func MayWithdraw(entry []byte, asked *pb.Query) bool {
-	d := Decode(entry)
+	d := decode(entry)
 	if removal := d.command.GetDeleteSnapshot(); removal != nil {
 		return slices.Contains(snapshotsOf(asked), removal.Name)
 	}
