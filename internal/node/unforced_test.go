@@ -46,7 +46,7 @@ func (o *outage) awaitNotariesOf(via string, names []string, groupIn func(*clust
 			return err == nil && answer.UnmarshalVT(response) == nil && slices.ContainsFunc(answer.Replicas, func(r *fleetpb.Replica) bool {
 				return r.Group == group && !slices.ContainsFunc(names, func(name string) bool {
 					node := m.NodeNamed(name)
-					return node == nil || !slices.Contains(r.Notaries, uint64(cluster.Replica(node, 0)))
+					return node == nil || !slices.ContainsFunc(r.Notaries, func(id uint64) bool { return consensus.ReplicaID(id).Peer() == cluster.Peer(node) })
 				})
 			})
 		})

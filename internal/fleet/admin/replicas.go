@@ -134,37 +134,26 @@ func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool
 }
 
 // jammedNotaries returns those that answer, but cannot save a note.
-func (f *Fleet) jammedNotaries(ctx context.Context, t turnout) map[uint64]bool {
-	var notaries []uint64
+func (f *Fleet) jammedNotaries(ctx context.Context, t turnout) map[transport.Peer]error {
+	var notaries []transport.Peer
 	for group := range t.replicas {
-		notaries = append(notaries, filter(t.leader(group).GetNotaries(), func(notary uint64) bool { return t.answered[peerOf(notary).Node] })...)
+		for _, notary := range t.leader(group).GetNotaries() {
+			notaries = appendIf(t.answered[peerOf(notary).Node], notaries, peerOf(notary))
+		}
 	}
-	slices.Sort(notaries)
 	ctx, cancel := context.WithTimeout(ctx, syncPatience)
 	defer cancel()
-	jammed := map[uint64]bool{}
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for _, notary := range slices.Compact(notaries) {
-		calls.Go(func() {
-			err := consensus.TryNotary(ctx, f.net, peerOf(notary))
-			mu.Lock()
-			defer mu.Unlock()
-			jammed[notary] = err != nil
-		})
-	}
-	calls.Wait()
-	return jammed
+	return consensus.TryNotaries(ctx, f.net, notaries)
 }
 
 // keepsNotaries reports whether a group would have every voter, or else enough notaries to do without some.
-func (t turnout) keepsNotaries(group uint64, leaves func(node uint32) bool, jammed map[uint64]bool) bool {
+func (t turnout) keepsNotaries(group uint64, leaves func(node uint32) bool, jammed map[transport.Peer]error) bool {
 	leader := t.leader(group)
 	lacks := func(voter uint64) bool {
 		return leaves(peerOf(voter).Node) || !slices.Contains(leader.GetCaughtUp(), voter)
 	}
-	staying := countFunc(leader.GetNotaries(), func(notary uint64) bool { return !leaves(peerOf(notary).Node) && !jammed[notary] })
-	return !slices.ContainsFunc(leader.GetVoters(), lacks) || staying >= consensus.NotariesToNote(len(leader.GetNotaries()))
+	stays := func(notary transport.Peer) bool { return !leaves(notary.Node) && jammed[notary] == nil }
+	return !slices.ContainsFunc(leader.GetVoters(), lacks) || consensus.NotariesFromWire(leader.GetNotaries()).CanNote(stays)
 }
 
 // crampedBy reports whether a stop would cost a group its room. One that takes none of its running voters changes nothing.

@@ -145,8 +145,8 @@ func wouldWaitFor(host *consensus.Host, group uint64, away map[uint32]bool) []tr
 	if status.Stopped != nil || status.Recovering || away[status.Self.Peer().Node] {
 		return nil
 	}
-	voters, notaries := absent(status.Voters), len(status.Notaries)
-	if 2*len(voters) >= len(status.Voters) || notaries-len(absent(status.Notaries)) >= consensus.NotariesToNote(notaries) {
+	voters, present := absent(status.Voters), func(peer transport.Peer) bool { return !away[peer.Node] }
+	if 2*len(voters) >= len(status.Voters) || consensus.Notaries(status.Notaries).CanNote(present) {
 		return nil
 	}
 	return voters

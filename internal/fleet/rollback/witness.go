@@ -96,6 +96,8 @@ type Witness struct {
 	forced map[transport.Peer]bool
 	// unnamed are groups whose notaries are due for a look.
 	unnamed map[uint64]bool
+	// jammed are the notaries that have told this node that they cannot save their notes.
+	jammed []transport.Peer
 }
 
 // Open reads the ledger, and answers other nodes from then on. It fails with a membership.RolledBack if the disk is
@@ -141,6 +143,7 @@ func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.S
 	group.Go(func() error { w.serveAsNotary(ctx); return nil })
 	if host != nil {
 		group.Go(func() error { w.nameNotaries(ctx, host); return nil })
+		group.Go(func() error { w.findJammed(ctx, host); return nil })
 	}
 	return group.Wait()
 }

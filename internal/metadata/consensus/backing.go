@@ -51,7 +51,8 @@ type backing struct {
 	waitedTicks int
 	givenUp     []transport.Peer // by an operator, for this wait
 	awaited     []ReplicaID
-	listed      bool // in loop.late
+	listed      bool                    // in loop.late
+	quickest    map[transport.Peer]bool // the notaries that made the last note count
 }
 
 // pledges are for one role in one term.
@@ -277,8 +278,9 @@ func (r *replica) sendNote(most extent) {
 	}
 	b.noting = most
 	b.errand = r.newErrand(note, r.notarySets(), func(answer *consensuspb.Note) {
-		noted := b.errand.enough(NotariesToNote, b.errand.hasAgreed)
+		noted := b.errand.enough(b.errand.hasAgreed)
 		if noted {
+			b.quickest = b.errand.agreed
 			r.progress(most)
 		}
 		if noted || len(answer.Starts) > 0 {
@@ -287,7 +289,7 @@ func (r *replica) sendNote(most extent) {
 		}
 	})
 	b.errand.relays = slices.DeleteFunc(replicaIDs(r.seen.Voters), func(id ReplicaID) bool { return id == r.id || r.promised(id) == extent{} })
-	b.errand.send()
+	b.errand.sendFirstTo(b.quickest)
 }
 
 // backWithoutTheGone is the way out for a group that has lost both a voter and its notaries. A voter whose disk is gone
@@ -326,7 +328,7 @@ func (r *replica) tickBacking() {
 		if b.waitedTicks++; b.waitedTicks >= unnotedTicks {
 			r.publishAwaited(slices.DeleteFunc(r.missing(b.noting), func(id ReplicaID) bool { return id == r.id }))
 			// Callers had better be refused than left in doubt. Notaries that are only slow are waited for.
-			if r.leads() && !b.errand.enough(NotariesToNote, b.errand.mayReach) {
+			if r.leads() && !b.errand.enough(b.errand.mayReach) {
 				r.stepDown()
 			}
 		}

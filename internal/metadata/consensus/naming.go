@@ -19,17 +19,9 @@ import (
 
 const (
 	// entryNaming holds a Naming. Like entryCheckpoint, it is no type of Raft's.
-	entryNaming raftpb.EntryType = 17
-	// MaxNotaries lets a group commit, and recover, with any two of them dead.
-	MaxNotaries  = 5
-	namingFormat = 1
+	entryNaming  raftpb.EntryType = 17
+	namingFormat                  = 1
 )
-
-// NotariesToNote is how many of so many notaries must have a note.
-func NotariesToNote(notaries int) int { return (notaries + 1) / 2 }
-
-// NotariesToAsk is how many must answer a replica in recovery. One of them then has each note.
-func NotariesToAsk(notaries int) int { return notaries/2 + 1 }
 
 type naming struct {
 	index    uint64
@@ -38,24 +30,23 @@ type naming struct {
 
 // NameNotaries is for the leader, and fails as Propose does. The group will depend on these nodes at once, so
 // it is refused unless enough of them answer.
-func (h *Host) NameNotaries(ctx context.Context, group uint64, peers []transport.Peer) error {
+func (h *Host) NameNotaries(ctx context.Context, group uint64, set Notaries) error {
 	named := &consensuspb.Naming{Format: namingFormat}
-	for _, peer := range peers {
-		named.Notaries = append(named.Notaries, uint64(NewReplicaID(peer, 0)))
+	for _, id := range set {
+		named.Notaries = append(named.Notaries, uint64(id))
 	}
-	slices.Sort(named.Notaries)
 	data, err := named.MarshalVT()
 	if err == nil {
 		_, err = readNaming(data)
 	}
 	if err != nil {
-		return errs.New(errs.Invalid, "%v cannot be a group's notaries", peers)
+		return errs.New(errs.Invalid, "%v cannot be a group's notaries", set)
 	}
 	if err := h.room(); err != nil {
 		return err
 	}
-	if !h.notariesAnswer(ctx, peers) {
-		return errs.New(errs.Unavailable, "too few of the nodes %v answer", peers)
+	if !h.notariesAnswer(ctx, set) {
+		return errs.New(errs.Unavailable, "too few of the nodes %v answer", set)
 	}
 	done := make(chan error, 1)
 	h.submit(group, &proposal{kind: entryNaming, data: data, done: func(_ any, err error) { done <- err }})
@@ -67,25 +58,30 @@ func (h *Host) NameNotaries(ctx context.Context, group uint64, peers []transport
 	}
 }
 
-func (h *Host) notariesAnswer(ctx context.Context, peers []transport.Peer) bool {
-	answers := make(chan error, len(peers))
-	for _, peer := range peers {
-		h.config.Net.Go(peer, transport.Control, kindNotes, nil, answerWait, func(_ []byte, err error) { answers <- err })
+func (h *Host) notariesAnswer(ctx context.Context, set Notaries) bool {
+	answers, answered := make(chan transport.Peer, len(set)), map[transport.Peer]bool{}
+	for _, id := range set {
+		h.config.Net.Go(id.Peer(), transport.Control, kindNotes, nil, answerWait, func(_ []byte, err error) {
+			if err != nil {
+				id = 0
+			}
+			answers <- id.Peer()
+		})
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWait+time.Second)
 	defer cancel()
-	lacking := min(NotariesToAsk(len(peers)), len(peers))
-	for left := len(peers); lacking > 0 && left >= lacking; left-- {
+	has := func(peer transport.Peer) bool { return answered[peer] }
+	for range set {
 		select {
-		case err := <-answers:
-			if err == nil {
-				lacking--
+		case peer := <-answers:
+			if answered[peer] = true; set.CanNote(has) && set.CanAnswer(transport.Peer{}, has) {
+				return true
 			}
 		case <-ctx.Done():
 			return false
 		}
 	}
-	return lacking == 0
+	return len(set) == 0
 }
 
 func readNaming(data []byte) (notaries []uint64, err error) {

@@ -3,10 +3,10 @@ package consensus
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -83,10 +83,23 @@ func RunNotary(ctx context.Context, config NotaryConfig) {
 	n.run(ctx)
 }
 
-// TryNotary has a node save its notes. A sound group calls no notary, so nothing else shows that one could not.
-func TryNotary(ctx context.Context, net *transport.Net, peer transport.Peer) error {
-	_, err := net.Call(ctx, peer, transport.Control, kindNotes, &consensuspb.Notes{Trial: true})
-	return err
+// TryNotaries has nodes save their notes, and returns the failures: errs.Full where the disk refuses them, for whatever reason.
+// A sound group calls no notary, so nothing else shows that one could not.
+func TryNotaries(ctx context.Context, net *transport.Net, peers []transport.Peer) map[transport.Peer]error {
+	failures := map[transport.Peer]error{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, id := range slices.Compact(PlainNotaries(peers)) {
+		calls.Go(func() {
+			if _, err := net.Call(ctx, id.Peer(), transport.Control, kindNotes, &consensuspb.Notes{Trial: true}); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failures[id.Peer()] = err
+			}
+		})
+	}
+	calls.Wait()
+	return failures
 }
 
 func openNotary(config NotaryConfig) *notary {
@@ -221,7 +234,7 @@ func (n *notary) save() {
 		err = n.file.save(body)
 	}
 	if err != nil {
-		n.release(fmt.Errorf("this notary cannot save its notes: %w", err), false)
+		n.release(errs.New(errs.Full, "this notary cannot save its notes: %v", err), false)
 		return
 	}
 	n.mu.Lock()

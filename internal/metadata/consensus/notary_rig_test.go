@@ -136,7 +136,9 @@ func peersOf(nodes []int) (peers []transport.Peer) {
 
 func (s *stage) name(notaries ...int) {
 	s.t.Helper()
-	s.eventually("the notaries are named", func() bool { return s.host(s.leader(1)).NameNotaries(s.t.Context(), 1, peersOf(notaries)) == nil })
+	s.eventually("the notaries are named", func() bool {
+		return s.host(s.leader(1)).NameNotaries(s.t.Context(), 1, PlainNotaries(peersOf(notaries))) == nil
+	})
 }
 
 func (s *stage) awaitNotaries(notaries []int, at ...int) {

@@ -19,8 +19,8 @@ type errand struct {
 	// relays are voters that this replica has heard from, and that may reach notaries which it cannot.
 	relays []ReplicaID
 	// out are the notaries that it is queued for or sent to, and agreed those that have taken it.
-	out, agreed map[uint64]bool
-	failures    map[uint64]int
+	out, agreed map[transport.Peer]bool
+	failures    map[transport.Peer]int
 	// heard is called with each answer. One that has starts is a refusal.
 	heard   func(answer *consensuspb.Note)
 	dropped bool
@@ -30,8 +30,8 @@ type errand struct {
 type way struct{ notary, relay ReplicaID }
 
 // wayTo tries each in turn.
-func (e *errand) wayTo(notary uint64) way {
-	w := way{notary: ReplicaID(notary)}
+func (e *errand) wayTo(notary transport.Peer) way {
+	w := way{notary: NewReplicaID(notary, 0)}
 	if turn := e.failures[notary] % (len(e.relays) + 1); turn > 0 {
 		w.relay = NewReplicaID(e.relays[turn-1].Peer(), 0)
 	}
@@ -39,7 +39,7 @@ func (e *errand) wayTo(notary uint64) way {
 }
 
 // mayReach reports whether some way to a notary has not failed yet.
-func (e *errand) mayReach(notary uint64) bool {
+func (e *errand) mayReach(notary transport.Peer) bool {
 	return e.agreed[notary] || e.failures[notary] <= len(e.relays)
 }
 
@@ -53,16 +53,28 @@ type desk struct {
 func (r *replica) newErrand(note *consensuspb.Note, sets [][]uint64, heard func(*consensuspb.Note)) *errand {
 	note.Group = r.group
 	return &errand{
-		replica: r, note: note, sets: sets, heard: heard, out: map[uint64]bool{}, agreed: map[uint64]bool{}, failures: map[uint64]int{},
+		replica: r, note: note, sets: sets, heard: heard, out: map[transport.Peer]bool{}, agreed: map[transport.Peer]bool{}, failures: map[transport.Peer]int{},
 	}
 }
 
 // send queues it for those that neither have it nor are being asked. So it may be called again and again.
-func (e *errand) send() {
+func (e *errand) send() { e.sendTo(func(transport.Peer) bool { return true }) }
+
+// sendFirstTo spares the rest of a wide set a call and a sync, if these are enough. The next tick sends it to all.
+func (e *errand) sendFirstTo(some map[transport.Peer]bool) {
+	if among := func(notary transport.Peer) bool { return some[notary] }; len(e.sets) == 1 && NotariesFromWire(e.sets[0]).Wide() && e.enough(among) {
+		e.sendTo(among)
+	} else {
+		e.send()
+	}
+}
+
+func (e *errand) sendTo(wanted func(notary transport.Peer) bool) {
 	l := &e.replica.host.loop
 	for _, set := range e.sets {
-		for _, id := range set {
-			if e.out[id] || e.agreed[id] {
+		for _, notary := range set {
+			id := ReplicaID(notary).Peer()
+			if e.out[id] || e.agreed[id] || !wanted(id) {
 				continue
 			}
 			w := e.wayTo(id)
@@ -88,22 +100,11 @@ func (e *errand) drop() {
 	}
 }
 
-func (e *errand) hasAgreed(notary uint64) bool { return e.agreed[notary] }
+func (e *errand) hasAgreed(notary transport.Peer) bool { return e.agreed[notary] }
 
-// enough reports whether, in each set, as many pass the test as `needed` says.
-func (e *errand) enough(needed func(notaries int) int, test func(notary uint64) bool) bool {
-	for _, set := range e.sets {
-		count := 0
-		for _, id := range set {
-			if test(id) {
-				count++
-			}
-		}
-		if count < needed(len(set)) {
-			return false
-		}
-	}
-	return true
+// enough reports whether the note would count in each set, if those had it that pass the test.
+func (e *errand) enough(test func(notary transport.Peer) bool) bool {
+	return !slices.ContainsFunc(e.sets, func(set []uint64) bool { return !NotariesFromWire(set).CanNote(test) })
 }
 
 // flushNotes ends each turn.
@@ -141,7 +142,7 @@ func (l *loop) flushNotes() {
 
 // hearNotary is given no answers if the call has failed. Each replica tries again at a tick.
 func (l *loop) hearNotary(w way, errands []*errand, answers []*consensuspb.Note) {
-	h, id := l.host, uint64(w.notary)
+	h, id := l.host, w.notary.Peer()
 	l.desks[w].busy, l.notesDue = false, true
 	for i, e := range errands {
 		if delete(e.out, id); answers == nil || e.moot() {

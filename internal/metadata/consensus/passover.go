@@ -34,7 +34,7 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 	if slices.ContainsFunc(sets, func(set []uint64) bool { return len(set) == 0 }) {
 		return false
 	}
-	return r.askNotaries(sets) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
+	return r.askNotaries(sets, missing) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
 }
 
 // tooEarlyToTell reports whether a recovery that lacks these is still on its usual course. To pass over a voter takes
@@ -88,8 +88,8 @@ func (r *replica) setsToAsk() [][]uint64 {
 }
 
 // askNotaries reports whether enough of each set have answered. A notary on this very node does not count.
-// The rest get a while too, in case one of those has an old disk as well.
-func (r *replica) askNotaries(sets [][]uint64) bool {
+// The rest, but for the silent voters, get a while too, in case one of those has an old disk as well.
+func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID) bool {
 	q, self := r.inquiry, r.id.Peer()
 	if q.errand == nil || q.errand.replica != r {
 		question := &consensuspb.Note{Starts: []*consensuspb.Start{startToWire(self, r.start)}}
@@ -102,9 +102,13 @@ func (r *replica) askNotaries(sets [][]uint64) bool {
 	}
 	q.errand.sets, q.errand.relays = sets, slices.Sorted(maps.Keys(q.answers))
 	q.errand.send()
-	another := func(id uint64) bool { return ReplicaID(id).Peer() != self && q.errand.hasAgreed(id) }
-	all := q.errand.enough(func(notaries int) int { return notaries }, q.errand.hasAgreed)
-	return q.errand.enough(NotariesToAsk, another) && (all || r.host.loop.ticks >= q.askedAt+silenceTicks)
+	awaited := func(id uint64) bool {
+		return !q.errand.hasAgreed(ReplicaID(id).Peer()) && r.host.loop.ticks < q.askedAt+silenceTicks &&
+			!slices.ContainsFunc(silent, func(voter ReplicaID) bool { return voter.Peer() == ReplicaID(id).Peer() })
+	}
+	return !slices.ContainsFunc(sets, func(set []uint64) bool {
+		return !NotariesFromWire(set).CanAnswer(self, q.errand.hasAgreed) || slices.ContainsFunc(set, awaited)
+	})
 }
 
 // newestOfThoseWhoAnswer counts only logs that could lead, and whose namings were told. If the notaries have noted more,

@@ -257,7 +257,7 @@ func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
 	s.mu.Lock()
 	s.letters = nil
 	s.mu.Unlock()
-	go func() { _ = s.host(1).NameNotaries(t.Context(), 1, peersOf([]int{next.node})) }()
+	go func() { _ = s.host(1).NameNotaries(t.Context(), 1, PlainNotaries(peersOf([]int{next.node}))) }()
 	late := s.await(1, 3, raftpb.MsgApp, before.Term)
 	for len(late.message.Entries) == 0 {
 		late = s.await(1, 3, raftpb.MsgApp, before.Term)
@@ -310,7 +310,7 @@ func TestANotaryOnTheOldDiskItselfDoesNotCount(t *testing.T) {
 func TestNodesThatDoNotAnswerAreNotNamed(t *testing.T) {
 	s, _ := newNotarisedStage(t, 3, Config{})
 	s.stop(5)
-	if err := s.host(1).NameNotaries(t.Context(), 1, peersOf([]int{5})); err == nil {
+	if err := s.host(1).NameNotaries(t.Context(), 1, PlainNotaries(peersOf([]int{5}))); err == nil {
 		t.Fatal("a dead node was named")
 	}
 	s.stop(3)

@@ -1,0 +1,237 @@
+package rollback
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+// Which nodes are a group's notaries is only policy: the group's log records the choice, and with any, one old disk loses nothing.
+
+const (
+	maxVoters, maxPlain = 5, 5
+	// A wide set has this many nodes beside the voters. With more, a cut stops fewer groups, and a power cut more (journal 164).
+	minWide, maxWide = 6, 9
+)
+
+// notaryPool is the nodes that are fit to be notaries, and the choices that have been made from them.
+type notaryPool struct {
+	m      *cluster.Map
+	fit    []transport.Peer
+	jammed []transport.Peer
+	chosen map[[maxVoters]transport.Peer]consensus.Notaries // by voters
+}
+
+// follow returns the same pool unless other nodes are fit. A gateway alone keeps nothing that must last.
+func (p *notaryPool) follow(m *cluster.Map, jammed []transport.Peer) *notaryPool {
+	if p != nil && p.m.NodesEpoch() == m.NodesEpoch() && slices.Equal(p.jammed, jammed) && slices.Equal(p.m.Root(), m.Root()) {
+		return p
+	}
+	var fit []transport.Peer
+	for _, node := range m.Members() {
+		if (node.Meta || node.Store) && !node.Down && !node.Draining && !node.StoreDead {
+			fit = append(fit, cluster.Peer(node))
+		}
+	}
+	if p != nil && slices.Equal(p.fit, fit) && slices.Equal(p.jammed, jammed) && slices.Equal(p.m.Root(), m.Root()) {
+		p.m = m
+		return p
+	}
+	return &notaryPool{m: m, fit: fit, jammed: jammed, chosen: map[[maxVoters]transport.Peer]consensus.Notaries{}}
+}
+
+// better returns other notaries, if those that a group has are unfit or too few. Four voters are mostly three of which one
+// is moving, so they keep what they have for as long as that is fit.
+func (p *notaryPool) better(voters []transport.Peer, named consensus.Notaries) (set consensus.Notaries, due bool) {
+	var key [maxVoters]transport.Peer
+	has := convert(named, consensus.ReplicaID.Peer)
+	lapsed := func(peer transport.Peer) bool {
+		return (!slices.Contains(p.fit, peer) || slices.Contains(p.jammed, peer)) && (!named.Wide() || !slices.Contains(voters, peer))
+	}
+	if len(voters) < 3 || len(voters) > len(key) || len(voters) == 4 && len(has) > 0 && !slices.ContainsFunc(has, lapsed) {
+		return nil, false
+	}
+	copy(key[:], voters)
+	set, known := p.chosen[key]
+	if !known {
+		set = p.choose(voters)
+		p.chosen[key] = set
+	}
+	if set.Wide() || named.Wide() {
+		return set, !slices.Equal(set, named)
+	}
+	peers := convert(set, consensus.ReplicaID.Peer)
+	unfit := func(peer transport.Peer) bool {
+		return !slices.Contains(peers, peer) && (lapsed(peer) || p.onMachineOf(peer, voters) > 0)
+	}
+	return set, len(has) != len(peers) || slices.ContainsFunc(has, unfit) || !p.bearZoneLoss(voters, has) ||
+		p.mostInAZone(has) > p.mostInAZone(peers) || p.rootVoters(has...) > p.rootVoters(peers...)
+}
+
+// choose gives groups with the same voters the same notaries, so that their notes share messages and syncs.
+// No second node of a voter's machine is chosen, since an image of the machine would take back both a promise and its note.
+func (p *notaryPool) choose(voters []transport.Peer) consensus.Notaries {
+	others := slices.DeleteFunc(slices.Clone(p.fit), func(peer transport.Peer) bool { return p.onMachineOf(peer, voters) > 0 })
+	// One that cannot save may soon do so again, which is better than none.
+	if able := slices.DeleteFunc(slices.Clone(others), func(peer transport.Peer) bool { return slices.Contains(p.jammed, peer) }); len(able) > 0 {
+		others = able
+	}
+	if wide := p.chooseWide(voters, others); wide != nil {
+		return wide
+	}
+	return consensus.PlainNotaries(p.choosePlain(voters, others))
+}
+
+// addBest extends a choice by the best of the others, one by one, until it has so many.
+func (p *notaryPool) addBest(chosen, others, voters []transport.Peer, most int) []transport.Peer {
+	chosen, others = slices.Clone(chosen), slices.Clone(others)
+	for len(chosen) < most && len(others) > 0 {
+		best := slices.MinFunc(others, func(a, b transport.Peer) int {
+			return slices.Compare(p.drawbacks(a, voters, chosen), p.drawbacks(b, voters, chosen))
+		})
+		chosen, others = append(chosen, best), slices.DeleteFunc(others, func(peer transport.Peer) bool { return peer == best })
+	}
+	return chosen
+}
+
+// chooseWide returns nil if there are too few machines, or if a zone would weigh too much. Where the nodes that outlast a zone
+// and one more are too few to decide, it gives each node a zone of its own, and takes no more from a true one than a restart bears.
+func (p *notaryPool) chooseWide(voters, others []transport.Peer) consensus.Notaries {
+	oldDisks := (len(voters) - 1) / 2
+	chosen := p.addBest(voters, others, voters, len(voters)+maxWide+oldDisks-1)
+	for ; len(chosen) >= len(voters)+minWide; chosen = chosen[:len(chosen)-1] {
+		if slices.ContainsFunc(chosen, func(peer transport.Peer) bool { return p.onMachineOf(peer, chosen) > 1 }) {
+			continue
+		}
+		zoned := consensus.WideNotaries(chosen, oldDisks, p.zone)
+		if 2*p.mostInAZone(chosen) < len(chosen) && !slices.ContainsFunc(chosen, func(also transport.Peer) bool { return !p.outlastZones(zoned, voters, also) }) {
+			return zoned
+		}
+		if flat := consensus.WideNotaries(chosen, oldDisks, func(peer transport.Peer) string { return fmt.Sprint(peer) }); p.outlastZones(flat, voters, transport.Peer{}) {
+			return flat
+		}
+	}
+	return nil
+}
+
+// outlastZones reports whether a group commits and restarts without any zone that its voters outlast, and also without one node.
+func (p *notaryPool) outlastZones(set consensus.Notaries, voters []transport.Peer, also transport.Peer) bool {
+	return !slices.ContainsFunc(set, func(lost consensus.ReplicaID) bool {
+		inZone := func(peer transport.Peer) bool { return p.zone(peer) == p.zone(lost.Peer()) }
+		left := func(peer transport.Peer) bool { return !inZone(peer) && peer != also }
+		return 2*len(slices.DeleteFunc(slices.Clone(voters), inZone)) > len(voters) && (!set.CanNote(left) || !set.CanAnswer(transport.Peer{}, left))
+	})
+}
+
+// choosePlain is for a small cluster. Three voters with no node beside them can have no notaries. Five can be their own, which
+// bears one old disk beside a silent voter and not two. They do that rather than depend on a single other node.
+func (p *notaryPool) choosePlain(voters, others []transport.Peer) []transport.Peer {
+	chosen := p.addBest(nil, others, voters, maxPlain)
+	// Fewer are better if only so a voter can restart beside a lost zone, or else if only so the group outlasts the loss.
+	for n := len(chosen); n >= 3; n-- {
+		if 2*p.mostInAZone(chosen[:n]) < n {
+			return chosen[:n]
+		}
+	}
+	for n := len(chosen); n > 1 || n == 1 && len(voters) < 5; n-- {
+		if p.bearZoneLoss(voters, chosen[:n]) {
+			return chosen[:n]
+		}
+	}
+	return p.chooseAmongVoters(voters, chosen)
+}
+
+// chooseAmongVoters is for a group with too few nodes beside it, or with all of those in a zone that it must be able to lose.
+// Two voters outside that zone then join one of them. A restart can pass over the voter in that zone, and no other.
+func (p *notaryPool) chooseAmongVoters(voters, others []transport.Peer) []transport.Peer {
+	if len(voters) == 5 && !slices.ContainsFunc(voters, func(voter transport.Peer) bool { return p.onMachineOf(voter, voters) > 1 }) {
+		return voters
+	}
+	if len(voters) == 5 || len(others) == 0 {
+		return nil
+	}
+	chosen := others[:1:1]
+	for _, voter := range voters {
+		if len(chosen) < 3 && p.up(voter) && p.zone(voter) != p.zone(others[0]) && p.onMachineOf(voter, voters) == 1 {
+			chosen = append(chosen, voter)
+		}
+	}
+	if len(chosen) < 3 || !p.bearZoneLoss(voters, chosen) {
+		return nil
+	}
+	return chosen
+}
+
+// bearZoneLoss reports whether each zone that a majority of the voters would outlast leaves enough notaries to stand in for the rest.
+func (p *notaryPool) bearZoneLoss(voters, notaries []transport.Peer) bool {
+	outside := func(zone string, peers []transport.Peer) int {
+		return len(slices.DeleteFunc(slices.Clone(peers), func(peer transport.Peer) bool { return !p.up(peer) || p.zone(peer) == zone }))
+	}
+	return !slices.ContainsFunc(notaries, func(notary transport.Peer) bool {
+		working := outside(p.zone(notary), voters)
+		return 2*working > len(voters) && working < len(voters) && 2*outside(p.zone(notary), notaries) < len(notaries)
+	})
+}
+
+func (p *notaryPool) up(peer transport.Peer) bool {
+	node := p.m.Current(peer)
+	return node != nil && !node.Down
+}
+
+func (p *notaryPool) zone(peer transport.Peer) string { return p.m.Node(peer.Node).GetZone() }
+
+// onMachineOf counts those of the peers that are on the same machine as one.
+func (p *notaryPool) onMachineOf(one transport.Peer, peers []transport.Peer) (count uint64) {
+	node := p.m.Node(one.Node)
+	for _, peer := range peers {
+		if other := p.m.Node(peer.Node); node != nil && other != nil && cluster.SameMachine(node, other) {
+			count++
+		}
+	}
+	return count
+}
+
+// drawbacks are in the order of their weight. A namespace must go on while the root's voters are down, and a meta node's
+// disk is the likelier to sync fast.
+func (p *notaryPool) drawbacks(peer transport.Peer, voters, chosen []transport.Peer) []uint64 {
+	node := p.m.Node(peer.Node)
+	count := func(peers []transport.Peer, test func(*clusterpb.Node) bool) (n uint64) {
+		for _, other := range peers {
+			if other := p.m.Node(other.Node); other != nil && test(other) {
+				n++
+			}
+		}
+		return n
+	}
+	return []uint64{
+		p.onMachineOf(peer, chosen),
+		count(chosen, func(other *clusterpb.Node) bool { return other.Zone == node.Zone }),
+		p.rootVoters(peer),
+		count([]transport.Peer{peer}, func(self *clusterpb.Node) bool { return !self.Meta }),
+		cluster.Lot(uint64(slices.MinFunc(voters, func(a, b transport.Peer) int { return cmp.Compare(a.Node, b.Node) }).Node), node.Id),
+	}
+}
+
+func (p *notaryPool) rootVoters(peers ...transport.Peer) (count uint64) {
+	for _, id := range p.m.Root() {
+		if slices.Contains(peers, consensus.ReplicaID(id).Peer()) {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *notaryPool) mostInAZone(peers []transport.Peer) (most int) {
+	byZone := map[string]int{}
+	for _, peer := range peers {
+		zone := p.zone(peer)
+		byZone[zone]++
+		most = max(most, byZone[zone])
+	}
+	return most
+}
