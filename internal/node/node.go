@@ -194,7 +194,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	if parts.Host != nil {
 		n.manager = replicas.Start(replicas.Config{
 			Net: parts.Net, Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,
-			LowOnRoom: n.server.LowOnRoom, SingleVoter: n.SingleVoter,
+			LowOnRoom: n.server.LowOnRoom, StillANotary: n.witness.StillANotary, SingleVoter: n.SingleVoter,
 		})
 		n.onClose(func() error { n.manager.Close(); return nil })
 		parts.RootSettled = n.manager.RootSettled

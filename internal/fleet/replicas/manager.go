@@ -35,6 +35,8 @@ type Config struct {
 	Meta *route.Client
 	// LowOnRoom reports whether a node, as a leader, would refuse commits that add files.
 	LowOnRoom func(node uint32) bool
+	// StillANotary, if set, puts off a learner's promotion.
+	StillANotary func(status consensus.Status, learner consensus.ReplicaID) bool
 	// DownAfter is the unit of patience. ReplaceAfter is how long a node may stay down and keep its replicas,
 	// and how long it must stay up to be given its share.
 	DownAfter, ReplaceAfter time.Duration

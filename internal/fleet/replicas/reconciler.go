@@ -169,6 +169,9 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 		if next.action == promote && u.SingleVoter && len(status.Voters) == 1 {
 			next = step{action: rest} // The root's leader lacks that setting, or has had it only since.
 		}
+		if next.action == promote && u.StillANotary != nil && u.StillANotary(status, next.replica) {
+			next = step{action: rest}
+		}
 		if leads && (next.action == rest || next.action == await) {
 			u.makeWay(ctx, m, c, status)
 		}

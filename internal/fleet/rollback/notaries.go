@@ -51,13 +51,10 @@ func (w *Witness) nameNotaries(ctx context.Context, host *consensus.Host) {
 	var pool *notaryPool
 	for {
 		changed := w.Maps.Changed()
-		w.mu.Lock()
-		jammed := w.jammed
-		w.mu.Unlock()
-		next := pool.follow(w.Maps.Map(), jammed)
+		next := w.poolAfter(pool)
 		for _, group := range w.takeUnnamed(host, next != pool) {
 			status, _ := host.Status(group)
-			set, due := next.better(convert(status.Voters, consensus.ReplicaID.Peer), status.Notaries)
+			set, due := next.betterFor(status)
 			if !due || status.Leader != status.Self {
 				continue
 			}
@@ -77,6 +74,22 @@ func (w *Witness) nameNotaries(ctx context.Context, host *consensus.Host) {
 		case <-w.leads:
 		}
 	}
+}
+
+func (w *Witness) poolAfter(pool *notaryPool) *notaryPool {
+	w.mu.Lock()
+	jammed := w.jammed
+	w.mu.Unlock()
+	return pool.follow(w.Maps.Map(), jammed)
+}
+
+// StillANotary reports whether a learner must not vote yet, since its group is about to name other notaries in its place.
+func (w *Witness) StillANotary(status consensus.Status, learner consensus.ReplicaID) bool {
+	if !cannotSpare(status.Notaries, learner.Peer()) {
+		return false
+	}
+	_, due := w.poolAfter(nil).betterFor(status)
+	return due
 }
 
 func (w *Witness) takeUnnamed(host *consensus.Host, all bool) []uint64 {

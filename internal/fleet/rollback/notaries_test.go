@@ -192,3 +192,24 @@ func TestALargeClusterHasWideSetsOfNotaries(t *testing.T) {
 		}
 	}
 }
+
+func TestALearnerCeasesToBeOneOfFewNotariesBeforeItVotes(t *testing.T) {
+	for _, c := range []struct {
+		zones     string
+		down      uint32
+		has, want []transport.Peer
+	}{
+		{"aaaaa", 0, nodes(4, 5), nodes(5)}, {"abcd", 3, nodes(4), nodes(1, 2, 4)},
+		{"abcd", 0, nodes(4), nodes(4)}, {"abcabc", 0, nodes(4, 5, 6), nodes(4, 5, 6)},
+	} {
+		pool, ids := poolOf(c.zones, func(n *clusterpb.Node) { n.Down = n.Id == c.down }), consensus.PlainNotaries
+		status := consensus.Status{Voters: ids(nodes(1, 2, 3)), Learners: ids(nodes(4)), Notaries: ids(c.has)}
+		set, due := pool.betterFor(status)
+		if status.Notaries = set; !slices.Equal(set, ids(c.want)) || due == slices.Equal(c.has, c.want) {
+			t.Errorf("%s: the notaries become %v (%v), want %v", c.zones, set, due, c.want)
+		}
+		if _, due := pool.betterFor(status); due {
+			t.Errorf("%s: %v would be named again", c.zones, set)
+		}
+	}
+}

@@ -73,18 +73,50 @@ func (p *notaryPool) better(voters []transport.Peer, named consensus.Notaries) (
 		p.mostInAZone(has) > p.mostInAZone(peers) || p.rootVoters(has...) > p.rootVoters(peers...)
 }
 
-// choose gives groups with the same voters the same notaries, so that their notes share messages and syncs.
-// No second node of a voter's machine is chosen, since an image of the machine would take back both a promise and its note.
-func (p *notaryPool) choose(voters []transport.Peer) consensus.Notaries {
-	others := slices.DeleteFunc(slices.Clone(p.fit), func(peer transport.Peer) bool { return p.onMachineOf(peer, voters) > 0 })
-	// One that cannot save may soon do so again, which is better than none.
-	if able := slices.DeleteFunc(slices.Clone(others), func(peer transport.Peer) bool { return slices.Contains(p.jammed, peer) }); len(able) > 0 {
-		others = able
+// betterFor is better for a group that may have learners. It counts on none of them where a voter could not be a notary.
+func (p *notaryPool) betterFor(status consensus.Status) (set consensus.Notaries, due bool) {
+	voters, learners := convert(status.Voters, consensus.ReplicaID.Peer), convert(status.Learners, consensus.ReplicaID.Peer)
+	if set, due = p.better(voters, status.Notaries); !due {
+		set = status.Notaries
 	}
+	if !slices.ContainsFunc(learners, func(learner transport.Peer) bool { return cannotSpare(set, learner) }) {
+		return set, due
+	}
+	others := slices.DeleteFunc(p.others(voters), func(peer transport.Peer) bool { return p.onMachineOf(peer, learners) > 0 })
+	peers := p.choosePlain(voters, others)
+	if len(peers) == 0 {
+		// The learner is the only other node. If it takes the place of a voter that is down, the three that are left can pass over that one.
+		peers = slices.DeleteFunc(slices.Concat(voters, learners), func(peer transport.Peer) bool { return !p.up(peer) })
+		if len(peers) != 3 || slices.ContainsFunc(peers, func(peer transport.Peer) bool { return p.onMachineOf(peer, peers) > 1 }) {
+			return set, due
+		}
+	}
+	set = consensus.PlainNotaries(peers)
+	return set, !slices.Equal(set, status.Notaries)
+}
+
+// cannotSpare reports whether a peer is one of so few notaries that a restart needs them all. As a voter it could then
+// pass over nobody, since its own word does not count, and nobody could pass over it.
+func cannotSpare(set consensus.Notaries, peer transport.Peer) bool {
+	return len(set) > 0 && !set.CanAnswer(peer, func(transport.Peer) bool { return true })
+}
+
+// choose gives groups with the same voters the same notaries, so that their notes share messages and syncs.
+func (p *notaryPool) choose(voters []transport.Peer) consensus.Notaries {
+	others := p.others(voters)
 	if wide := p.chooseWide(voters, others); wide != nil {
 		return wide
 	}
 	return consensus.PlainNotaries(p.choosePlain(voters, others))
+}
+
+// others leaves out the voters' machines, since an image of one would take back both a promise and its note.
+func (p *notaryPool) others(voters []transport.Peer) []transport.Peer {
+	others := slices.DeleteFunc(slices.Clone(p.fit), func(peer transport.Peer) bool { return p.onMachineOf(peer, voters) > 0 })
+	if able := slices.DeleteFunc(slices.Clone(others), func(peer transport.Peer) bool { return slices.Contains(p.jammed, peer) }); len(able) > 0 {
+		return able
+	}
+	return others // They may soon save again, which is better than none.
 }
 
 // addBest extends a choice by the best of the others, one by one, until it has so many.
