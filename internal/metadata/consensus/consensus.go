@@ -98,6 +98,8 @@ type Config struct {
 	Recovering bool
 	// Directory may be nil.
 	Directory Directory
+	// Outage, if set, hears of time in which a group could decide nothing. It runs on the loop, and must not block.
+	Outage func(group uint64, lasted time.Duration)
 }
 
 const (

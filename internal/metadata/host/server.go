@@ -106,7 +106,8 @@ func Open(c Config) (*Server, error) {
 	s.ctx, s.stop = ctx, stop
 	s.room = room{usage: c.Usage, owed: s.OwedBytes, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
 	host, err := consensus.Open(consensus.Config{
-		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
+		Outage: s.stopClock,
+		FS:     c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		Heal: true, Seconded: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(),
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})
