@@ -30,7 +30,7 @@ func drawSettings(seed uint64) settings {
 	const ms, second = time.Millisecond, time.Second
 	r := rand.New(rand.NewPCG(seed, 0x5e771265))
 	s := settings{
-		Nodes: oneOf(r, 5, 5, 5, 6, 6, 6, 7, 7, 9), Link: latency(oneOf(r, ms/10, ms/2, 3*ms)), Sync: latency(oneOf(r, ms/3, 2*ms, 8*ms)),
+		Nodes: oneOf(r, 5, 5, 5, 6, 6, 6, 7, 7, 9, 12), Link: latency(oneOf(r, ms/10, ms/2, 3*ms)), Sync: latency(oneOf(r, ms/3, 2*ms, 8*ms)),
 		BufferBytes: oneOf(r, 16<<10, 256<<10, 4<<20), YieldOneIn: oneOf(r, 0, 4, 16, 64),
 		Node: node.Config{
 			Tick: oneOf(r, 50*ms, 100*ms), DownAfter: oneOf(r, 2*second, 3*second), LeaseLife: oneOf(r, 2*second, 4*second),
