@@ -19,8 +19,9 @@ import (
 
 const (
 	// entryNaming holds a Naming. Like entryCheckpoint, it is no type of Raft's.
-	entryNaming  raftpb.EntryType = 17
-	namingFormat                  = 1
+	entryNaming raftpb.EntryType = 17
+
+	namingFormat = 1
 )
 
 type naming struct {
