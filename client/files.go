@@ -20,7 +20,7 @@ type File struct {
 	ContentType string `json:"content_type,omitempty"`
 	// Metadata is left out of listings that do not ask for it.
 	Metadata map[string]string `json:"metadata,omitempty"`
-	// S3Headers are those that the S3 door keeps, such as Content-Encoding. They are left out of listings.
+	// S3Headers are those that the S3 door keeps, such as Content-Encoding. In listings they come with the metadata.
 	S3Headers map[string]string `json:"s3_headers,omitempty"`
 	// Modified is the wall-clock time of that commit, for people. It decides nothing.
 	Modified time.Time `json:"modified,omitzero"`

@@ -104,7 +104,7 @@ func soundReply(method string) fuzztest.Message {
 		"ListSnapshots": &varvepb.ListSnapshotsResponse{Snapshots: []*varvepb.Snapshot{{}}}, "ListLost": &varvepb.ListLostResponse{Files: []*varvepb.LostFile{{}}},
 		"ListTransactions": &varvepb.ListTransactionsResponse{Transactions: []*varvepb.Transaction{{}}}, "RenewTransaction": &varvepb.Transaction{TtlMs: 1000},
 		"FindBlocks": &varvepb.FindBlocksResponse{Found: []bool{true, false}}, "Audit": &varvepb.AuditResponse{}, "GetDrain": &varvepb.Drain{},
-		"OkToStop": &varvepb.OkToStopResponse{},
+		"OkToStop": &varvepb.OkToStopResponse{}, "ReadFiles": &varvepb.ReadFilesResponse{Contents: []*varvepb.Content{{File: file, Data: []byte(liarsFile)}}, At: 1},
 	}[method]; m != nil {
 		return m
 	}
@@ -190,6 +190,7 @@ func everyCall() []func(context.Context, *Client) error {
 		func(x ctx, c *Client) error {
 			return second(c.Transaction("tiles", "txn-a").Commit(x, PublishOptions{}))
 		},
+		func(x ctx, c *Client) error { return second(c.ReadFiles(x, file, []string{"a", "a"})) },
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -148,31 +147,39 @@ func parsePair(args []string, recursive bool) (from, to client.Address, err erro
 
 // copyAcross returns puts whose bytes come from one version of another namespace, or from a transaction, when their turn comes.
 func copyAcross(ctx context.Context, c *client.Client, from, to client.Address, changing bool) (batch, error) {
+	files, err := filesAt(ctx, c, from)
+	if err != nil {
+		return batch{}, err
+	}
+	ahead := &readAhead{client: c, fetches: map[int]func() ([]seenFile, error){}}
+	batches := batcher{emit: func(files []seenFile) { ahead.batches = append(ahead.batches, files) }}
+	for _, file := range files {
+		batches.add(*file)
+	}
+	batches.flush()
 	var b batch
-	var mu sync.Mutex
-	// A listing lacks the metadata, so each file takes a Stat.
-	add := func(statCtx context.Context, file seenFile) error {
-		stat, err := file.stat(statCtx, c)
-		if err != nil {
-			return err
+	for i, files := range ahead.batches {
+		for j, file := range files {
+			stat := file.stat
+			source := client.Opener(stat.Size, func() (io.ReadCloser, error) { return ahead.open(ctx, i, j) })
+			if !changing {
+				source = source.WithBlocks(stat.Blocks)
+			}
+			put := client.Put(to.Path+strings.TrimPrefix(file.Path, from.Path), source)
+			b.changes = append(b.changes, put.WithContentType(stat.ContentType).WithMetadata(stat.Metadata).WithS3Headers(stat.S3Headers))
+			b.bytes += stat.Size
 		}
-		source := client.Opener(stat.Size, func() (io.ReadCloser, error) { return openAsSeen(ctx, c, file.Address, stat) })
-		if !changing {
-			source = source.WithBlocks(stat.Blocks)
-		}
-		put := client.Put(to.Path+strings.TrimPrefix(file.Path, from.Path), source)
-		mu.Lock()
-		defer mu.Unlock()
-		b.changes = append(b.changes, put.WithContentType(stat.ContentType).WithMetadata(stat.Metadata).WithS3Headers(stat.S3Headers))
-		b.bytes += stat.Size
-		return nil
 	}
+	return b, nil
+}
+
+// filesAt returns a file, or those of a folder. They are in one order, so that a repeat under the same idempotency key is the same request.
+func filesAt(ctx context.Context, c *client.Client, from client.Address) (files []*seenFile, err error) {
 	if !isFolder(from.Path) {
-		err := add(ctx, seenFile{Address: from})
-		return b, err
+		stat, err := c.Stat(ctx, from)
+		return []*seenFile{{Address: from.Pin(stat.At), stat: stat}}, err
 	}
-	_, err := walk(ctx, c, from, &progress{}, add)
-	// In one order, so that a repeat under the same idempotency key is the same request.
-	slices.SortFunc(b.changes, func(x, y client.Change) int { return strings.Compare(x.Path(), y.Path()) })
-	return b, err
+	_, err = listFolder(ctx, c, from, &selection{}, nil, &progress{}, func(file seenFile) { files = append(files, &file) })
+	slices.SortFunc(files, func(x, y *seenFile) int { return strings.Compare(x.Path, y.Path) })
+	return files, err
 }

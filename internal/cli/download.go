@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
-	"maps"
 	"os"
 	"path"
 	"slices"
@@ -49,43 +48,107 @@ type fetcher struct {
 }
 
 // download says how the local file differed, which has no Kind if it did not. A time alone is mended, and does not count.
-func (f fetcher) download(ctx context.Context, seen seenFile, name string) (client.Difference, error) {
-	file := seen.Address
-	stat, err := seen.stat(ctx, f.client)
-	if err != nil {
-		return client.Difference{}, err
+func (f fetcher) download(ctx context.Context, file seenFile) (client.Difference, error) {
+	in := &lastFolder{top: f}
+	defer in.close()
+	d, lacking, err := in.examine(ctx, file)
+	if lacking {
+		err = in.save(ctx, file)
 	}
-	want := attributesIn(stat.Metadata)
-	if link := f.linkAbove(name); link != "" && f.dryRun {
-		return client.Difference{Path: name, Kind: added, SizeAfter: stat.Size}, nil
-	} else if link != "" {
-		return client.Difference{}, invalid("%s is a link, and nothing is written through one: remove it, or use sync --delete", inFolder(f.root.Name(), link))
-	}
-	if f.dryRun {
-		d, _ := f.compare(ctx, stat.File, want, name)
-		f.bar.done.Add(stat.Size)
-		return d, nil
-	}
-	if err := f.checkApart(name, seen.lookalikes); err != nil {
-		return client.Difference{}, err
-	}
-	if f.root, err = enter(f.root, path.Dir(name)); err != nil {
-		return client.Difference{}, err
-	}
-	defer f.root.Close()
-	base := path.Base(name)
-	d, there := f.compare(ctx, stat.File, want, base)
-	d.Path = name
-	if there {
-		if f.bar.done.Add(stat.Size); want.kind == kindLink {
-			return d, nil
+	return d, err
+}
+
+// downloadBatch is download for each file, with one request for those that are lacking. `done` is told of each, and may end it.
+func (f fetcher) downloadBatch(ctx context.Context, files []seenFile, done func(seenFile, client.Difference, error) error) error {
+	in := &lastFolder{top: f}
+	defer in.close()
+	var wanted []seenFile
+	var differences []client.Difference
+	for _, file := range files {
+		if d, lacking, err := in.examine(ctx, file); lacking {
+			wanted, differences = append(wanted, file), append(differences, d)
+		} else if err := done(file, d, err); err != nil {
+			return err
 		}
-		return d, want.applyTo(f.root, base)
 	}
+	read, readErr := readBatch(ctx, f.client, wanted)
+	for i, file := range read {
+		if err := done(file, differences[i], in.save(ctx, file)); err != nil {
+			return err
+		}
+	}
+	return readErr
+}
+
+// lastFolder keeps the folder of one file open for the next, which as a rule lies in it too.
+type lastFolder struct {
+	top  fetcher
+	name string
+	root *os.Root
+}
+
+// of returns a fetcher into the file's own folder, which it makes.
+func (l *lastFolder) of(file seenFile) (in fetcher, err error) {
+	if name := path.Dir(file.local); l.root == nil || l.name != name {
+		l.close()
+		if link := l.top.linkAbove(file.local); link != "" {
+			return in, invalid("%s is a link, and nothing is written through one: remove it, or use sync --delete", inFolder(l.top.root.Name(), link))
+		}
+		l.name = name
+		l.root, err = enter(l.top.root, name)
+	}
+	in = l.top
+	in.root = l.root
+	return in, err
+}
+
+func (l *lastFolder) close() {
+	if l.root != nil {
+		_ = l.root.Close()
+		l.root = nil
+	}
+}
+
+// examine reports whether a file's content must be saved. If it is there, it is given its attributes.
+func (l *lastFolder) examine(ctx context.Context, file seenFile) (d client.Difference, lacking bool, err error) {
+	f, want := l.top, attributesIn(file.stat.Metadata)
+	switch {
+	case ctx.Err() != nil:
+		return d, false, interrupted(ctx)
+	case f.dryRun && f.linkAbove(file.local) != "":
+		return client.Difference{Path: file.local, Kind: added, SizeAfter: file.stat.Size}, false, nil
+	case f.dryRun:
+		d, _ = f.compare(ctx, file.stat.File, want, file.local)
+		f.bar.done.Add(file.stat.Size)
+		return d, false, nil
+	}
+	if err := f.checkApart(file.local, file.lookalikes); err != nil {
+		return d, false, err
+	}
+	if f, err = l.of(file); err != nil {
+		return d, false, err
+	}
+	base := path.Base(file.local)
+	d, there := f.compare(ctx, file.stat.File, want, base)
+	if d.Path = file.local; !there {
+		return d, true, nil
+	}
+	if f.bar.done.Add(file.stat.Size); want.kind == kindLink {
+		return d, false, nil
+	}
+	return d, false, want.applyTo(f.root, base)
+}
+
+func (l *lastFolder) save(ctx context.Context, file seenFile) error {
+	f, err := l.of(file)
+	if err != nil {
+		return err
+	}
+	want := attributesIn(file.stat.Metadata)
 	if want.kind == kindLink {
-		return d, f.makeLink(ctx, file, stat, base)
+		return f.makeLink(ctx, file, path.Base(file.local))
 	}
-	return d, f.makeFile(ctx, file, stat, want, base)
+	return f.makeFile(ctx, file, want, path.Base(file.local))
 }
 
 // enter makes a folder and opens it, by no link. What is done through it stays there, whatever links come meanwhile.
@@ -156,26 +219,15 @@ func (f fetcher) compare(ctx context.Context, remote client.File, want attribute
 	return d, there
 }
 
-// openAsSeen opens a file for one who goes by its Stat. In a branch or a transaction another file may have taken its place,
-// whose bytes must not pass for those of the first.
-func openAsSeen(ctx context.Context, c *client.Client, file client.Address, seen client.Stat) (*client.VerifiedReader, error) {
-	r, err := c.OpenVerified(ctx, file.Pin(seen.At))
-	if err == nil && (r.ETag != seen.ETag || r.ContentType != seen.ContentType || !maps.Equal(r.Metadata, seen.Metadata) || !maps.Equal(r.S3Headers, seen.S3Headers)) {
-		_ = r.Close()
-		return nil, replacedMeanwhile(file)
-	}
-	return r, err
-}
-
 // makeLink makes the link whatever it says. Nothing is written through it, and root allows no way out of the folder.
-func (f fetcher) makeLink(ctx context.Context, file client.Address, stat client.Stat, name string) error {
-	r, err := openAsSeen(ctx, f.client, file, stat)
+func (f fetcher) makeLink(ctx context.Context, file seenFile, name string) error {
+	r, err := file.open(ctx, f.client)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	if r.Size > maxLinkBytes {
-		return invalid("%s is marked as a link, but is too long for one", file)
+	if file.stat.Size > maxLinkBytes {
+		return invalid("%s is marked as a link, but is too long for one", file.Address)
 	}
 	target, err := io.ReadAll(r)
 	if err != nil {
@@ -192,14 +244,14 @@ func (f fetcher) makeLink(ctx context.Context, file client.Address, stat client.
 }
 
 // makeFile gives the file its name only when it is whole and verified.
-func (f fetcher) makeFile(ctx context.Context, file client.Address, stat client.Stat, want attributes, name string) error {
+func (f fetcher) makeFile(ctx context.Context, file seenFile, want attributes, name string) error {
 	out, partial, err := openPartial(f.root, name)
 	if err != nil {
 		return err
 	}
 	// The lock lasts until the file has its name.
 	defer out.Close()
-	err = f.complete(ctx, file, stat, out)
+	err = f.complete(ctx, file, out)
 	if partial == partialName(name) && !hasName(out, f.root, partial) { // Another download may have begun under that name since.
 		return cmp.Or(err, invalid("%s was removed while it was being written", inFolder(f.root.Name(), partial)))
 	}
@@ -251,7 +303,7 @@ func hasOtherNames(file *os.File) bool {
 	return syscall.Fstat(int(file.Fd()), &status) == nil && status.Nlink > 1
 }
 
-func (f fetcher) complete(ctx context.Context, file client.Address, stat client.Stat, out *os.File) error {
+func (f fetcher) complete(ctx context.Context, file seenFile, out *os.File) error {
 	info, err := out.Stat()
 	if err != nil {
 		return err
@@ -260,11 +312,11 @@ func (f fetcher) complete(ctx context.Context, file client.Address, stat client.
 	if info.Size() > 0 {
 		earlier = out
 	}
-	if err := f.client.Resume(ctx, file, stat, countingWriter{out, f.bar}, earlier); err != nil {
+	if err := file.writeTo(ctx, f.client, countingWriter{out, f.bar}, earlier); err != nil {
 		return err
 	}
 	if earlier != nil {
-		if err := out.Truncate(stat.Size); err != nil {
+		if err := out.Truncate(file.stat.Size); err != nil {
 			return err
 		}
 	}

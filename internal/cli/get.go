@@ -101,20 +101,22 @@ func (s *selection) saveFolder(ctx context.Context, f fetcher, from client.Addre
 	var skipped atomic.Int64
 	var mu sync.Mutex
 	renamed := map[string]string{}
-	t, err := walkLaidOut(ctx, f.client, from, s, lookalikes{}, f.bar, func(ctx context.Context, file seenFile, local string) error {
-		if err := openRoot(); err != nil {
-			return err
-		}
-		if own := strings.TrimPrefix(file.Path, from.Path); own != local {
+	done := func(file seenFile, d client.Difference, err error) error {
+		if own := strings.TrimPrefix(file.Path, from.Path); own != file.local {
 			mu.Lock()
-			renamed[own] = local
+			renamed[own] = file.local
 			mu.Unlock()
 		}
-		d, err := f.download(ctx, file, local)
 		if err == nil && d.Kind == "" {
 			skipped.Add(1)
 		}
 		return lost.absorb(file.Address, err)
+	}
+	t, err := walk(ctx, f.client, from, s, lookalikes{}, f.bar, func(ctx context.Context, files []seenFile) error {
+		if err := openRoot(); err != nil {
+			return err
+		}
+		return f.downloadBatch(ctx, files, done)
 	})
 	if err == nil {
 		err = openRoot()
@@ -161,7 +163,7 @@ func getFile(ctx context.Context, c *client.Client, from client.Address, local s
 		return t, err
 	}
 	defer root.Close()
-	d, err := fetcher{client: c, root: root, bar: bar}.download(ctx, seenFile{Address: from}, name)
+	d, err := fetcher{client: c, root: root, bar: bar}.download(ctx, seenFile{Address: from, stat: stat, local: name})
 	if d.Kind == "" {
 		t.Skipped = 1
 	}

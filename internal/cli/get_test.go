@@ -31,11 +31,18 @@ func untouchable(t *testing.T) string {
 // holds "right", but one with "bad" in its path is served as "wrong".
 func hostileGateway(t *testing.T, paths ...string) string {
 	sum := sha256.Sum256([]byte("right"))
+	blocks := []*varvepb.Block{{Sha256: hex.EncodeToString(sum[:]), Size: 5}}
 	listing := &varvepb.ListResponse{At: 3}
 	for _, path := range paths {
-		listing.Files = append(listing.Files, &varvepb.File{Path: path, Size: 5})
+		listing.Files = append(listing.Files, &varvepb.File{Path: path, Size: 5, Blocks: blocks})
 	}
-	stat := &varvepb.StatResponse{At: 3, File: &varvepb.File{Size: 5}, Blocks: []*varvepb.Block{{Sha256: hex.EncodeToString(sum[:]), Size: 5}}}
+	stat := &varvepb.StatResponse{At: 3, File: &varvepb.File{Size: 5}, Blocks: blocks}
+	served := func(path string) string {
+		if strings.Contains(path, "bad") {
+			return "wrong"
+		}
+		return "right"
+	}
 	return serve(t, func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", varvepb.ContentType)
 		switch r.URL.Path {
@@ -46,14 +53,19 @@ func hostileGateway(t *testing.T, paths ...string) string {
 		case "/v1/Stat":
 			body, _ := stat.MarshalVT()
 			_, _ = w.Write(body)
+		case "/v1/ReadFiles":
+			asked, reply := &varvepb.ReadFilesRequest{}, &varvepb.ReadFilesResponse{At: 3}
+			body, _ := io.ReadAll(r.Body)
+			_ = asked.UnmarshalVT(body)
+			for _, path := range asked.Paths {
+				reply.Contents = append(reply.Contents, &varvepb.Content{File: &varvepb.File{Path: path, Size: 5, Blocks: blocks}, Data: []byte(served(path))})
+			}
+			body, _ = reply.MarshalVT()
+			_, _ = w.Write(body)
 		default:
 			w.Header().Set(varvepb.HeaderAt, "3")
 			w.Header().Set(varvepb.HeaderVersion, "3")
-			var content io.ReadSeeker = strings.NewReader("right")
-			if strings.Contains(r.URL.Path, "bad") {
-				content = strings.NewReader("wrong")
-			}
-			http.ServeContent(w, r, "", time.Time{}, content)
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(served(r.URL.Path)))
 		}
 	})
 }

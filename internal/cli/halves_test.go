@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -19,10 +18,11 @@ import (
 func TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll(t *testing.T) {
 	s := newShell(t)
 	s.want(0, "branch", "create", "varve://tiles", "work")
+	size := 8
 	write := func(paths ...string) {
 		var changes []client.Change
 		for _, path := range paths {
-			changes = append(changes, client.Put(path, client.Bytes(randomContent(8))))
+			changes = append(changes, client.Put(path, client.Bytes(randomContent(size))))
 		}
 		if _, err := s.client.Transaction("tiles", "work").Publish(t.Context(), changes, client.PublishOptions{}); err != nil {
 			t.Error(err)
@@ -40,20 +40,18 @@ func TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll(t *testing.T) {
 		}{{[]string{"d/a", "d/z", "d/new"}, 3}, {[]string{"elsewhere"}, 0}} {
 			meanwhile := sync.OnceFunc(func() { write(test.written...) })
 			s.meddled(func(route string) {
-				if route == "Stat" {
+				if route == "ReadFiles" {
 					meanwhile()
 				}
 			}).want(test.exit, command...)
 		}
 	}
-	// Here the file has been looked up, and is replaced before its bytes are read.
+	// A large file is read by itself.
+	size = smallFileBytes + 1
 	write("one/a")
-	var stats atomic.Int64
-	s.meddled(func(route string) {
-		if route == "Stat" && stats.Add(1) == 2 {
-			write("one/a")
-		}
-	}).want(3, "cp", "-r", "varve://tiles@work/one/", "varve://tiles/one/")
+	replace := func() error { write("one/a"); return nil }
+	s.before("Stat", 1, replace).want(3, "cp", "-r", "varve://tiles@work/one/", "varve://tiles/one/")
+	s.before("files", 1, replace).want(3, "get", "-r", "varve://tiles@work/one/", t.TempDir())
 }
 
 func TestACopyWhoseSourceHasGoneOwnsUpToItsKey(t *testing.T) {

@@ -45,7 +45,7 @@ func TestCtrlCDoesNotDenyADrainThatGoesOn(t *testing.T) {
 func TestCtrlCDoesNotDenyWhatASyncDownwardsHasDeleted(t *testing.T) {
 	s, dir := newShell(t), folderOf(t, map[string]string{"unwanted": "x"})
 	s.put("a", "a")
-	said := s.interruptedAt("Stat", "sync", "--delete", "varve://tiles/", dir)
+	said := s.interruptedAt("ReadFiles", "sync", "--delete", "varve://tiles/", dir)
 	if _, err := os.Stat(filepath.Join(dir, "unwanted")); err == nil {
 		t.Fatal("nothing was deleted")
 	}

@@ -24,14 +24,20 @@ type lookalikes map[string][]string
 func (l lookalikes) add(local string) (earlier []string) {
 	parts := strings.Split(local, "/")
 	for i, part := range parts {
-		part = norm.NFKD.String(cases.Fold().String(strings.ToUpper(norm.NFKD.String(part))))
-		// HFS+ and ext4 pass over invisible characters, and FAT drops final dots and spaces.
-		parts[i] = strings.TrimRight(strings.Map(dropInvisible, part), ". ")
+		parts[i] = strings.TrimRight(fold(part), ". ") // FAT drops final dots and spaces.
 	}
 	key := strings.Join(parts, "\x00")
 	earlier = slices.Clip(l[key])
 	l[key] = append(l[key], local)
 	return earlier
+}
+
+// fold also drops invisible characters, which HFS+ and ext4 pass over.
+func fold(name string) string {
+	if !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
+		return strings.ToLower(name)
+	}
+	return strings.Map(dropInvisible, norm.NFKD.String(cases.Fold().String(strings.ToUpper(norm.NFKD.String(name)))))
 }
 
 func dropInvisible(r rune) rune {

@@ -79,20 +79,27 @@ func TestRetentionIsNotShortenedUnaskedByTwoChangesAtOnce(t *testing.T) {
 }
 
 func TestACopyOutOfABranchDoesNotMixTwoFiles(t *testing.T) {
-	s := newShell(t)
-	branch, err := s.client.Begin(t.Context(), "tiles", client.BeginOptions{Branch: "b"})
-	must(t, err)
-	write := func(content string) error {
-		put := client.Put("a", client.Bytes([]byte(content))).WithMetadata(map[string]string{"holds": content})
-		_, err := branch.Publish(t.Context(), []client.Change{put}, client.PublishOptions{})
-		return err
+	for name, test := range map[string]struct {
+		padding, route string
+		nth            int32
+	}{"small": {"", "ReadFiles", 1}, "large": {blocksOf("abcde"), "Stat", 2}} {
+		t.Run(name, func(t *testing.T) {
+			s := newShell(t)
+			branch, err := s.client.Begin(t.Context(), "tiles", client.BeginOptions{Branch: "b"})
+			must(t, err)
+			write := func(content string) error {
+				put := client.Put("a", client.Bytes([]byte(content+test.padding))).WithMetadata(map[string]string{"holds": content})
+				_, err := branch.Publish(t.Context(), []client.Change{put}, client.PublishOptions{})
+				return err
+			}
+			must(t, write("old"))
+			args := []string{"cp", "varve://tiles@b/a", "varve://tiles/copy"}
+			s.before(test.route, test.nth, func() error { return write("new") }).want(3, args...)
+			s.want(4, "stat", "varve://tiles/copy")
+			s.want(0, args...)
+			s.holds("varve://tiles/", "copy=new"+test.padding)
+		})
 	}
-	must(t, write("old"))
-	args := []string{"cp", "varve://tiles@b/a", "varve://tiles/copy"}
-	s.before("Stat", 2, func() error { return write("new") }).want(3, args...)
-	s.want(4, "stat", "varve://tiles/copy")
-	s.want(0, args...)
-	s.holds("varve://tiles/", "copy=new")
 }
 
 func TestALinkIsNotMadeOfTheFileThatHasReplacedItOnABranch(t *testing.T) {
@@ -105,7 +112,7 @@ func TestALinkIsNotMadeOfTheFileThatHasReplacedItOnABranch(t *testing.T) {
 		return err
 	}
 	must(t, write("target", attributes{kind: kindLink}))
-	s.before("Stat", 2, func() error { return write("plain text", attributes{}) }).want(3, "get", "-r", "varve://tiles@b/", t.TempDir())
+	s.before("ReadFiles", 1, func() error { return write("plain text", attributes{}) }).want(3, "get", "-r", "varve://tiles@b/", t.TempDir())
 }
 
 func TestASnapshotIsNotRemovedUnasked(t *testing.T) {

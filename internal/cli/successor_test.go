@@ -21,7 +21,7 @@ func TestADownloadDoesNotGoOnInItsNamespacesSuccessor(t *testing.T) {
 		s.put("folder/a", "new")
 	})
 	s.meddled(func(route string) {
-		if route == "Stat" || route == "files" {
+		if route == "Stat" || route == "files" || route == "ReadFiles" {
 			renew()
 		}
 	}).want(4, "get", "-r", "varve://tiles/", t.TempDir())

@@ -6,15 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -58,14 +54,8 @@ func (a *app) syncDown(ctx context.Context, c *client.Client, address, dir strin
 
 // pull reads the whole listing before it touches anything, so that a mistyped address deletes nothing.
 func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir string) error {
-	var mu sync.Mutex
-	wanted := map[string]seenFile{}
-	t, err := walkLaidOut(ctx, f.client, from, &s.selection, lookalikes{}, f.bar, func(_ context.Context, file seenFile, local string) error {
-		mu.Lock()
-		defer mu.Unlock()
-		wanted[local] = file
-		return nil
-	})
+	var wanted []*seenFile
+	t, err := listFolder(ctx, f.client, from, &s.selection, lookalikes{}, f.bar, func(file seenFile) { wanted = append(wanted, &file) })
 	if err == nil && s.delete && t.Files == 0 {
 		err = invalid("%s holds no files, so --delete would remove all that is in %s", from, dir)
 	}
@@ -90,39 +80,33 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 	return s.fetchAll(ctx, f, wanted, t)
 }
 
-func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted map[string]seenFile, t tally) error {
+func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted []*seenFile, t tally) error {
 	var lost casualties
-	err := s.fetchSome(ctx, f, wanted, false, &lost)
-	if err == nil {
-		err = s.fetchSome(ctx, f, wanted, true, &lost)
-	}
-	return lost.err(t, err)
-}
-
-func (s *syncer) fetchSome(ctx context.Context, f fetcher, wanted map[string]seenFile, last bool, lost *casualties) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelFiles)
-	for _, local := range slices.Sorted(maps.Keys(wanted)) {
-		if comesLast(local) != last {
-			continue
+	done := func(file seenFile, d client.Difference, err error) error {
+		if err == nil {
+			s.count(d)
 		}
-		group.Go(func() error {
+		return lost.absorb(file.Address, err)
+	}
+	fetch := func(ctx context.Context, files []seenFile) error { return f.downloadBatch(ctx, files, done) }
+	return lost.err(t, visitBatches(ctx, fetch, func(ctx context.Context, add func(seenFile)) error {
+		for _, file := range wanted {
 			if ctx.Err() != nil {
 				return interrupted(ctx)
 			}
-			d, err := f.download(ctx, wanted[local], local)
-			if err == nil {
-				s.count(d)
-			}
-			return lost.absorb(wanted[local].Address, err)
-		})
-	}
-	return group.Wait()
+			add(*file)
+		}
+		return nil
+	}))
 }
 
 // deleteUnwanted follows no link, and leaves what is not selected. A folder goes with its last file.
 // One that is to become a file also loses what an earlier try may have left: partial files and empty folders.
-func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, wanted map[string]seenFile) error {
+func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, files []*seenFile) error {
+	wanted := make(map[string]bool, len(files))
+	for _, file := range files {
+		wanted[file.local] = true
+	}
 	var inTheWay []string
 	defer func() {
 		for _, name := range slices.Backward(inTheWay) {
@@ -131,7 +115,7 @@ func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, wanted map[s
 	}()
 	var becomesFile string
 	return walkFolder(root.Name(), "", func(within string, entry fs.DirEntry, err error) error {
-		_, isWanted := wanted[within]
+		isWanted := wanted[within]
 		switch {
 		case ctx.Err() != nil:
 			return interrupted(ctx)

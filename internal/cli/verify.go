@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/client"
 )
@@ -58,10 +59,82 @@ func verifyFile(ctx context.Context, c *client.Client, file client.Address, bar 
 	bar.total.Store(stat.Size)
 	t := tally{Version: stat.At, Transaction: transactionOf(ctx, c, file), Files: 1, Bytes: stat.Size}
 	var lost casualties
-	if _, err := c.Download(ctx, file.Pin(stat.At), countingWriter{discard{}, bar}); err != nil {
+	if err := verifyAlone(ctx, c, seenFile{Address: file.Pin(stat.At), stat: stat}, bar); err != nil {
 		lost.add(file, err)
 	}
 	return t, lost.err(t, nil)
+}
+
+// verifyAlone reads even one small file as a batch, since a gateway answers that only from the stores.
+func verifyAlone(ctx context.Context, c *client.Client, file seenFile, bar *progress) error {
+	if !file.small() {
+		_, err := c.Download(ctx, file.Address, countingWriter{discard{}, bar})
+		return err
+	}
+	contents, err := c.ReadFiles(ctx, file.Address, []string{file.Path})
+	if err != nil {
+		return err
+	}
+	bar.done.Add(contents[0].Size)
+	return contents[0].Err
+}
+
+// verifier reads a folder's files, and goes on past those that fail.
+type verifier struct {
+	patient, hasty *client.Client
+	// reader is one of those two.
+	reader atomic.Pointer[client.Client]
+	bar    *progress
+	lost   casualties
+}
+
+// verifyBatch reads by itself each file of which the batch has not told, so that none is blamed for another's trouble.
+func (v *verifier) verifyBatch(ctx context.Context, files []seenFile) error {
+	read, err := readBatch(ctx, v.reader.Load(), files)
+	if err != nil {
+		if err := v.losePatience(ctx, files[len(read)]); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelFiles)
+	for i, file := range files {
+		if i < len(read) {
+			file = read[i]
+		}
+		switch content := file.content; {
+		case content != nil && content.Err == nil:
+			v.bar.done.Add(content.Size)
+		case content != nil && client.Code(content.Err) == client.Damaged:
+			v.lost.add(file.Address, content.Err)
+		default:
+			group.Go(func() error { return v.verify(ctx, file) })
+		}
+	}
+	return group.Wait()
+}
+
+func (v *verifier) verify(ctx context.Context, file seenFile) error {
+	err := verifyAlone(ctx, v.reader.Load(), file, v.bar)
+	if err == nil {
+		return nil
+	}
+	if client.Code(err) != client.Damaged {
+		if err := v.losePatience(ctx, file); err != nil {
+			return err
+		}
+	}
+	v.lost.add(file.Address, err)
+	return nil
+}
+
+// losePatience fails if the namespace itself does not answer. Then the fault is not this file's, and all would fail alike.
+func (v *verifier) losePatience(ctx context.Context, file seenFile) error {
+	_, err := v.patient.Stat(ctx, file.Address)
+	if err == nil {
+		v.reader.Store(v.hasty)
+	}
+	return err
 }
 
 // verifyFolder also reads the file that `named` names, if there is one beside the folder.
@@ -71,26 +144,10 @@ func (a *app) verifyFolder(ctx context.Context, c *client.Client, folder, named 
 		return tally{}, err
 	}
 	defer hasty.Close()
-	var reader atomic.Pointer[client.Client]
-	reader.Store(c)
-
-	var lost casualties
-	visit := func(ctx context.Context, file client.Address) error {
-		_, err := reader.Load().Download(ctx, file, countingWriter{discard{}, bar})
-		if err == nil {
-			return nil
-		}
-		if client.Code(err) != client.Damaged {
-			// If the namespace itself does not answer, the fault is not this file's, and all would fail alike.
-			if _, err := c.Stat(ctx, file); err != nil {
-				return err
-			}
-			reader.Store(hasty)
-		}
-		lost.add(file, err)
-		return nil
-	}
-	t, err := walk(ctx, c, folder, bar, func(ctx context.Context, file seenFile) error { return visit(ctx, file.Address) })
+	v := &verifier{patient: c, hasty: hasty, bar: bar}
+	v.reader.Store(c)
+	lost := &v.lost
+	t, err := walk(ctx, c, folder, &selection{}, nil, bar, v.verifyBatch)
 	if err != nil || isFolder(named.Path) {
 		return t, lost.err(t, err)
 	}
@@ -99,7 +156,7 @@ func (a *app) verifyFolder(ctx context.Context, c *client.Client, folder, named 
 		if err == nil && first.Path == named.Path {
 			t.Files, t.Bytes = t.Files+1, t.Bytes+first.Size
 			bar.total.Store(t.Bytes)
-			err = visit(ctx, named)
+			err = v.verify(ctx, seenFile{Address: named, stat: client.Stat{File: first}})
 		}
 		return t, lost.err(t, err)
 	}

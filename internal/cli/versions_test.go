@@ -129,7 +129,7 @@ func TestReadsOutliveTheExpiryOfTheirVersionAndLeaveNoHold(t *testing.T) {
 	// Before each read, all that was there is overwritten, and every earlier version has expired.
 	var mu sync.Mutex
 	racing := s.meddled(func(route string) {
-		if route != "List" && route != "Stat" && route != "files" {
+		if route != "List" && route != "Stat" && route != "files" && route != "ReadFiles" {
 			return
 		}
 		mu.Lock()

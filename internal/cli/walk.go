@@ -49,92 +49,81 @@ func transactionOf(ctx context.Context, c *client.Client, address client.Address
 	return ""
 }
 
-// seenFile is a file that is to be read.
-type seenFile struct {
-	client.Address
-	// listed is set if it is one of a folder. A branch or a transaction cannot be pinned, so what is read must be what one listing showed.
-	listed *client.File
-	// lookalikes are the local paths of earlier files that a file system might take for this one's.
-	lookalikes []string
-}
-
-func (f seenFile) stat(ctx context.Context, c *client.Client) (client.Stat, error) {
-	stat, err := c.Stat(ctx, f.Address)
-	if f.listed != nil && err == nil && !stat.IsSameWrite(*f.listed) {
-		err = replacedMeanwhile(f.Address)
-	}
-	return stat, err
-}
-
-func replacedMeanwhile(file client.Address) error {
-	return errs.New(errs.Conflict, "%s has been replaced while it was being read", file)
-}
-
-// walk visits every file of a folder at one version, several at once, until a visit fails. It takes no
-// path on trust: each is well formed and lies within the folder. Only a whole namespace may be empty.
-func walk(ctx context.Context, c *client.Client, folder client.Address, bar *progress,
-	visit func(ctx context.Context, file seenFile) error,
-) (tally, error) {
-	return walkLaidOut(ctx, c, folder, &selection{}, nil, bar, func(ctx context.Context, file seenFile, _ string) error { return visit(ctx, file) })
-}
-
-// walkLaidOut also tells each visit the path, within the folder, that the file can have on this machine. It leaves out what is not chosen.
+// walk visits every file of a folder at one version, several batches at once, until a visit fails. It leaves out what is not chosen.
+// It takes no path on trust: each is well formed and lies within the folder. Only a whole namespace may be empty.
 // `saved` is nil unless the files are to be saved.
-func walkLaidOut(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, saved lookalikes, bar *progress,
-	visit func(ctx context.Context, file seenFile, local string) error,
+func walk(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, saved lookalikes, bar *progress,
+	visit func(context.Context, []seenFile) error,
+) (t tally, err error) {
+	err = visitBatches(ctx, visit, func(ctx context.Context, add func(seenFile)) (err error) {
+		t, err = listFolder(ctx, c, folder, chosen, saved, bar, add)
+		return err
+	})
+	return t, err
+}
+
+// visitBatches visits the files that `list` adds, while it adds more.
+func visitBatches(ctx context.Context, visit func(context.Context, []seenFile) error, list func(ctx context.Context, add func(seenFile)) error) error {
+	group, visiting := errgroup.WithContext(ctx)
+	group.SetLimit(1 + parallelFiles)
+	batches := batcher{emit: func(files []seenFile) { group.Go(func() error { return visit(visiting, files) }) }}
+	var last []seenFile
+	group.Go(func() error {
+		err := list(visiting, func(file seenFile) {
+			if comesLast(file.local) {
+				last = append(last, file)
+			} else {
+				batches.add(file)
+			}
+		})
+		if err == nil {
+			batches.flush()
+		}
+		return err
+	})
+	err := group.Wait()
+	for i := 0; err == nil && i < len(last); i++ {
+		err = visit(ctx, last[i:i+1])
+	}
+	return err
+}
+
+// listFolder is the listing of a walk. It has blocks and metadata, so a file can be compared without a request of its own.
+func listFolder(ctx context.Context, c *client.Client, folder client.Address, chosen *selection, saved lookalikes, bar *progress,
+	add func(seenFile),
 ) (tally, error) {
 	t := tally{Transaction: transactionOf(ctx, c, folder)}
-	var last []func(context.Context) error
-	outer := ctx
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(1 + parallelFiles)
 	unplaced := map[string]*client.File{}
 	files := layout{place: func(path, local string) {
-		file := seenFile{Address: folder.Pin(t.Version).WithPath(path), listed: unplaced[path]}
+		file := seenFile{Address: folder.Pin(t.Version).WithPath(path), stat: client.Stat{File: *unplaced[path], At: t.Version}}
 		delete(unplaced, path)
-		if local = strings.TrimPrefix(local, folder.Path); saved != nil {
-			file.lookalikes = saved.add(local)
+		if file.local = strings.TrimPrefix(local, folder.Path); saved != nil {
+			file.lookalikes = saved.add(file.local)
 		}
-		run := func(ctx context.Context) error { return visit(ctx, file, local) }
-		if comesLast(local) {
-			last = append(last, run)
-		} else {
-			group.Go(func() error { return run(ctx) })
-		}
+		add(file)
 	}}
-	group.Go(func() error {
-		for page, err := range c.Pages(ctx, folder, client.ListOptions{Recursive: true, Limit: pageFiles}) {
-			if err != nil {
-				return err
-			}
-			page.Files = slices.DeleteFunc(page.Files, func(file client.File) bool { return !chosen.takes(strings.TrimPrefix(file.Path, folder.Path)) })
-			for _, file := range page.Files {
-				if names.CheckPath(file.Path) != nil || !strings.HasPrefix(file.Path, folder.Path) {
-					return invalid("the listing of %s holds the impossible path %q", folder, file.Path)
-				}
-				t.Bytes += file.Size
-			}
-			t.Version, t.Files = page.At, t.Files+len(page.Files)
-			bar.total.Store(t.Bytes)
-			for _, file := range page.Files {
-				if ctx.Err() != nil {
-					return interrupted(ctx)
-				}
-				unplaced[file.Path] = &file
-				files.add(file.Path)
-			}
-		}
-		files.finish()
-		return nil
-	})
-	if err := group.Wait(); err != nil {
-		return t, err
-	}
-	for _, run := range last {
-		if err := run(outer); err != nil {
+	for page, err := range c.Pages(ctx, folder, client.ListOptions{Recursive: true, Blocks: true, Metadata: true, Limit: pageFiles}) {
+		if err != nil {
 			return t, err
 		}
+		page.Files = slices.DeleteFunc(page.Files, func(file client.File) bool { return !chosen.takes(strings.TrimPrefix(file.Path, folder.Path)) })
+		for _, file := range page.Files {
+			if names.CheckPath(file.Path) != nil || !strings.HasPrefix(file.Path, folder.Path) {
+				return t, invalid("the listing of %s holds the impossible path %q", folder, file.Path)
+			}
+			t.Bytes += file.Size
+		}
+		t.Version, t.Files = page.At, t.Files+len(page.Files)
+		bar.total.Store(t.Bytes)
+		for i, file := range page.Files {
+			if ctx.Err() != nil {
+				return t, interrupted(ctx)
+			}
+			unplaced[file.Path] = &page.Files[i]
+			files.add(file.Path)
+		}
 	}
+	files.finish()
 	if t.Files == 0 && chosen.checkUnused() != nil {
 		return t, errs.New(errs.NotFound, "no file under %s is chosen by --include and --exclude", folder)
 	}

@@ -163,6 +163,9 @@ func (y *yard) soundRequest(t *testing.T, method protoreflect.MethodDescriptor) 
 	if strings.HasSuffix(string(method.Name()), "Transaction") {
 		text += fmt.Sprintf(`, "transaction": %q`, y.open)
 	}
+	if method.Name() == "ReadFiles" {
+		text += `, "paths": ["a", "absent"]`
+	}
 	if method.Name() == "FindBlocks" {
 		text += fmt.Sprintf(`, "blocks": [{"sha256": "%x", "size": 1}]`, sha256.Sum256([]byte("b")))
 	}

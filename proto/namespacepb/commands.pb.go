@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -2657,6 +2657,7 @@ type Query struct {
 	//	*Query_ListReferences
 	//	*Query_FindCall
 	//	*Query_CheckDate
+	//	*Query_LocateMany
 	Op isQuery_Op `protobuf_oneof:"op"`
 	// Nodes that ListLost takes as down, since they are silent and there is no root to mark them.
 	Unmarked      []uint32 `protobuf:"varint,570,rep,packed,name=unmarked,proto3" json:"unmarked,omitempty"`
@@ -2897,6 +2898,15 @@ func (x *Query) GetCheckDate() *CheckDate {
 	return nil
 }
 
+func (x *Query) GetLocateMany() *LocateMany {
+	if x != nil {
+		if x, ok := x.Op.(*Query_LocateMany); ok {
+			return x.LocateMany
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetUnmarked() []uint32 {
 	if x != nil {
 		return x.Unmarked
@@ -2992,6 +3002,10 @@ type Query_CheckDate struct {
 	CheckDate *CheckDate `protobuf:"bytes,415,opt,name=check_date,json=checkDate,proto3,oneof"`
 }
 
+type Query_LocateMany struct {
+	LocateMany *LocateMany `protobuf:"bytes,100,opt,name=locate_many,json=locateMany,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -3033,6 +3047,8 @@ func (*Query_ListReferences) isQuery_Op() {}
 func (*Query_FindCall) isQuery_Op() {}
 
 func (*Query_CheckDate) isQuery_Op() {}
+
+func (*Query_LocateMany) isQuery_Op() {}
 
 // CheckDate asks whether versions whose times are out of order, and which do not note that, could mislead the look-up of a moment.
 type CheckDate struct {
@@ -3317,6 +3333,51 @@ func (x *Locate) GetFallbacks() bool {
 	return false
 }
 
+// LocateMany finds several files in one view of the rows. The answer may end early, but not before the first.
+type LocateMany struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*Locate              `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateMany) Reset() {
+	*x = LocateMany{}
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateMany) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateMany) ProtoMessage() {}
+
+func (x *LocateMany) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateMany.ProtoReflect.Descriptor instead.
+func (*LocateMany) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *LocateMany) GetFiles() []*Locate {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type List struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Prefix    string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -3333,7 +3394,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3406,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3419,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *List) GetPrefix() string {
@@ -3421,7 +3482,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3494,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3507,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Log) GetPath() string {
@@ -3482,7 +3543,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3555,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3568,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -3548,7 +3609,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3560,7 +3621,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3573,7 +3634,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Find) GetProtection() string {
@@ -3615,7 +3676,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3688,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3701,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -3739,7 +3800,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3812,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3825,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -3860,7 +3921,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3933,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3946,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -3906,7 +3967,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +3979,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +3992,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -3964,7 +4025,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4037,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4050,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -4055,7 +4116,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +4128,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4080,7 +4141,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -4121,7 +4182,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4133,7 +4194,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4146,7 +4207,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -4181,7 +4242,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4254,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4267,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -4270,7 +4331,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4343,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4356,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -4361,7 +4422,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4434,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4447,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -4427,7 +4488,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4500,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4513,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -4506,7 +4567,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4579,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4592,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -4590,7 +4651,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4663,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4676,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -4674,7 +4735,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4747,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4760,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -4738,7 +4799,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +4811,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4824,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -4812,7 +4873,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4824,7 +4885,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4837,7 +4898,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -4864,7 +4925,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4876,7 +4937,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4889,7 +4950,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Describe) GetOnlySettings() bool {
@@ -4908,7 +4969,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4920,7 +4981,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4933,7 +4994,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -4958,7 +5019,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +5031,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4983,7 +5044,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -5049,14 +5110,16 @@ type Answer struct {
 	// Unset if the call has not succeeded.
 	Call *Key `protobuf:"bytes,205,opt,name=call,proto3" json:"call,omitempty"`
 	// The version that the moment of a CheckDate names, or 0 if its look-up cannot be misled.
-	DatedVersion  uint64 `protobuf:"varint,415,opt,name=dated_version,json=datedVersion,proto3" json:"dated_version,omitempty"`
+	DatedVersion uint64 `protobuf:"varint,415,opt,name=dated_version,json=datedVersion,proto3" json:"dated_version,omitempty"`
+	// One for each of the first files of a LocateMany.
+	Many          []*Located `protobuf:"bytes,100,rep,name=many,proto3" json:"many,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5131,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5081,7 +5144,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -5294,6 +5357,13 @@ func (x *Answer) GetDatedVersion() uint64 {
 	return 0
 }
 
+func (x *Answer) GetMany() []*Located {
+	if x != nil {
+		return x.Many
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -5310,14 +5380,16 @@ type Located struct {
 	Object *Object          `protobuf:"bytes,14,opt,name=object,proto3" json:"object,omitempty"`
 	Blocks []*blockpb.Block `protobuf:"bytes,15,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// If they were asked for: the other places of the first block.
-	Fallbacks     []*blockpb.Place `protobuf:"bytes,175,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	Fallbacks []*blockpb.Place `protobuf:"bytes,175,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	// Only for a LocateMany: why this file was not found. No other field but `at` is then set.
+	Error         *varvepb.Error `protobuf:"bytes,100,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5329,7 +5401,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5342,7 +5414,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -5415,6 +5487,13 @@ func (x *Located) GetFallbacks() []*blockpb.Place {
 	return nil
 }
 
+func (x *Located) GetError() *varvepb.Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type Counted struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Degraded uint64                 `protobuf:"varint,1,opt,name=degraded,proto3" json:"degraded,omitempty"`
@@ -5455,7 +5534,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5467,7 +5546,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5480,7 +5559,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -5641,7 +5720,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +5732,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +5745,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -5696,7 +5775,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5708,7 +5787,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5721,7 +5800,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -5948,7 +6027,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\x85\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xc5\n" +
 	"\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
@@ -5975,7 +6054,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0flist_references\x18A \x01(\v2\x1f.varve.namespace.ListReferencesH\x00R\x0elistReferences\x129\n" +
 	"\tfind_call\x18\xcd\x01 \x01(\v2\x19.varve.namespace.FindCallH\x00R\bfindCall\x12<\n" +
 	"\n" +
-	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDate\x12\x1b\n" +
+	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDate\x12>\n" +
+	"\vlocate_many\x18d \x01(\v2\x1b.varve.namespace.LocateManyH\x00R\n" +
+	"locateMany\x12\x1b\n" +
 	"\bunmarked\x18\xba\x04 \x03(\rR\bunmarkedB\x04\n" +
 	"\x02op\"$\n" +
 	"\tCheckDate\x12\x17\n" +
@@ -5998,7 +6079,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x12\n" +
 	"\x04etag\x18\x05 \x01(\tR\x04etag\x12/\n" +
 	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\x12\x1d\n" +
-	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\"\xb0\x01\n" +
+	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\";\n" +
+	"\n" +
+	"LocateMany\x12-\n" +
+	"\x05files\x18\x01 \x03(\v2\x17.varve.namespace.LocateR\x05files\"\xb0\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
@@ -6165,8 +6249,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xd8\n" +
-	"\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x86\v\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -6204,7 +6287,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"references\x18A \x01(\v2\x1b.varve.namespace.ReferencesR\n" +
 	"references\x12)\n" +
 	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\x12$\n" +
-	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersionJ\x04\bZ\x10[\"\xe8\x02\n" +
+	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersion\x12,\n" +
+	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04manyJ\x04\bZ\x10[\"\x8f\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -6215,7 +6299,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aexpires\x18\a \x01(\bR\aexpires\x12/\n" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
 	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x121\n" +
-	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\"\xd7\x05\n" +
+	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\x12%\n" +
+	"\x05error\x18d \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xd7\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
@@ -6265,7 +6350,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -6302,83 +6387,84 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*ListHeld)(nil),                         // 32: varve.namespace.ListHeld
 	(*Held)(nil),                             // 33: varve.namespace.Held
 	(*Locate)(nil),                           // 34: varve.namespace.Locate
-	(*List)(nil),                             // 35: varve.namespace.List
-	(*Log)(nil),                              // 36: varve.namespace.Log
-	(*Diff)(nil),                             // 37: varve.namespace.Diff
-	(*Find)(nil),                             // 38: varve.namespace.Find
-	(*ListReferences)(nil),                   // 39: varve.namespace.ListReferences
-	(*References)(nil),                       // 40: varve.namespace.References
-	(*ListTransactions)(nil),                 // 41: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 42: varve.namespace.Judge
-	(*Survey)(nil),                           // 43: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 44: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 45: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 46: varve.namespace.Weak
-	(*Recodable)(nil),                        // 47: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 48: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 49: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 50: varve.namespace.Inspection
-	(*Need)(nil),                             // 51: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 52: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 53: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 54: varve.namespace.Inventories
-	(*Describe)(nil),                         // 55: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 56: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 57: varve.namespace.Census
-	(*Answer)(nil),                           // 58: varve.namespace.Answer
-	(*Located)(nil),                          // 59: varve.namespace.Located
-	(*Counted)(nil),                          // 60: varve.namespace.Counted
-	(*FindCall)(nil),                         // 61: varve.namespace.FindCall
-	(*Fallbacks_Found)(nil),                  // 62: varve.namespace.Fallbacks.Found
-	nil,                                      // 63: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 64: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 65: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 66: varve.v1.Settings
-	(*Turn)(nil),                             // 67: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 68: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 69: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 70: varve.v1.Error
-	(*Attempt)(nil),                          // 71: varve.namespace.Attempt
-	(Transaction_Kind)(0),                    // 72: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 73: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 74: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 75: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 76: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 77: varve.block.Block
-	(*Object)(nil),                           // 78: varve.namespace.Object
-	(Reuse)(0),                               // 79: varve.namespace.Reuse
-	(*Store)(nil),                            // 80: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 81: varve.v1.Outcome
-	(*Lease)(nil),                            // 82: varve.namespace.Lease
-	(*Header)(nil),                           // 83: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 84: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 85: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 86: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 87: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 88: varve.namespace.ListUploads
-	(Detail)(0),                              // 89: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 90: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 91: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 92: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 93: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 94: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 95: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 96: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 97: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 98: varve.namespace.Listing
-	(*Key)(nil),                              // 99: varve.namespace.Key
-	(*varvepb.File)(nil),                     // 100: varve.v1.File
+	(*LocateMany)(nil),                       // 35: varve.namespace.LocateMany
+	(*List)(nil),                             // 36: varve.namespace.List
+	(*Log)(nil),                              // 37: varve.namespace.Log
+	(*Diff)(nil),                             // 38: varve.namespace.Diff
+	(*Find)(nil),                             // 39: varve.namespace.Find
+	(*ListReferences)(nil),                   // 40: varve.namespace.ListReferences
+	(*References)(nil),                       // 41: varve.namespace.References
+	(*ListTransactions)(nil),                 // 42: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 43: varve.namespace.Judge
+	(*Survey)(nil),                           // 44: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 45: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 46: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 47: varve.namespace.Weak
+	(*Recodable)(nil),                        // 48: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 49: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 50: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 51: varve.namespace.Inspection
+	(*Need)(nil),                             // 52: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 53: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 54: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 55: varve.namespace.Inventories
+	(*Describe)(nil),                         // 56: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 57: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 58: varve.namespace.Census
+	(*Answer)(nil),                           // 59: varve.namespace.Answer
+	(*Located)(nil),                          // 60: varve.namespace.Located
+	(*Counted)(nil),                          // 61: varve.namespace.Counted
+	(*FindCall)(nil),                         // 62: varve.namespace.FindCall
+	(*Fallbacks_Found)(nil),                  // 63: varve.namespace.Fallbacks.Found
+	nil,                                      // 64: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 65: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 66: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 67: varve.v1.Settings
+	(*Turn)(nil),                             // 68: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 69: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 70: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 71: varve.v1.Error
+	(*Attempt)(nil),                          // 72: varve.namespace.Attempt
+	(Transaction_Kind)(0),                    // 73: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 74: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 75: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 76: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 77: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 78: varve.block.Block
+	(*Object)(nil),                           // 79: varve.namespace.Object
+	(Reuse)(0),                               // 80: varve.namespace.Reuse
+	(*Store)(nil),                            // 81: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 82: varve.v1.Outcome
+	(*Lease)(nil),                            // 83: varve.namespace.Lease
+	(*Header)(nil),                           // 84: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 85: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 86: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 87: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 88: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 89: varve.namespace.ListUploads
+	(Detail)(0),                              // 90: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 91: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 92: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 93: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 94: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 95: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 96: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 97: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 98: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 99: varve.namespace.Listing
+	(*Key)(nil),                              // 100: varve.namespace.Key
+	(*varvepb.File)(nil),                     // 101: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	65,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	66,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	24,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	25,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	66,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	67,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
 	4,   // 4: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	21,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
 	22,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
 	23,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	66,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	67,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	7,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 10: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
 	10,  // 11: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
@@ -6396,131 +6482,135 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	17,  // 23: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
 	18,  // 24: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
 	8,   // 25: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
-	67,  // 26: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	68,  // 26: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
 	5,   // 27: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
 	20,  // 28: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	68,  // 29: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	69,  // 30: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	70,  // 31: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	71,  // 32: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	68,  // 33: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	69,  // 29: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	70,  // 30: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	71,  // 31: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	72,  // 32: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	69,  // 33: varve.namespace.Batch.packs:type_name -> varve.block.Pack
 	3,   // 34: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	72,  // 35: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	73,  // 36: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	67,  // 37: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	69,  // 38: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	70,  // 39: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	70,  // 40: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	68,  // 41: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	74,  // 42: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	73,  // 35: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	74,  // 36: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	68,  // 37: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	70,  // 38: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	71,  // 39: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	71,  // 40: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	69,  // 41: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	75,  // 42: varve.namespace.Swap.from:type_name -> varve.block.PackId
 	14,  // 43: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	74,  // 44: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	75,  // 45: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	75,  // 46: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	53,  // 47: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	76,  // 48: varve.namespace.Change.change:type_name -> varve.v1.Change
-	77,  // 49: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	78,  // 50: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	79,  // 51: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	80,  // 52: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	67,  // 53: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	70,  // 54: varve.namespace.Result.error:type_name -> varve.v1.Error
-	81,  // 55: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	75,  // 44: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	76,  // 45: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	76,  // 46: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	54,  // 47: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	77,  // 48: varve.namespace.Change.change:type_name -> varve.v1.Change
+	78,  // 49: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	79,  // 50: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	80,  // 51: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	81,  // 52: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	68,  // 53: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	71,  // 54: varve.namespace.Result.error:type_name -> varve.v1.Error
+	82,  // 55: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
 	29,  // 56: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
 	28,  // 57: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	82,  // 58: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	83,  // 59: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	83,  // 58: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	84,  // 59: varve.namespace.Result.header:type_name -> varve.namespace.Header
 	28,  // 60: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	84,  // 61: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	85,  // 61: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
 	34,  // 62: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	35,  // 63: varve.namespace.Query.list:type_name -> varve.namespace.List
-	55,  // 64: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	56,  // 65: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	57,  // 66: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	36,  // 67: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	37,  // 68: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	38,  // 69: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	41,  // 70: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	42,  // 71: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	43,  // 72: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	49,  // 73: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	52,  // 74: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	85,  // 75: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	86,  // 76: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	87,  // 77: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	88,  // 78: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	36,  // 63: varve.namespace.Query.list:type_name -> varve.namespace.List
+	56,  // 64: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	57,  // 65: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	58,  // 66: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	37,  // 67: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	38,  // 68: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	39,  // 69: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	42,  // 70: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	43,  // 71: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	44,  // 72: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	50,  // 73: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	53,  // 74: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	86,  // 75: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	87,  // 76: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	88,  // 77: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	89,  // 78: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
 	32,  // 79: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	39,  // 80: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	61,  // 81: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	40,  // 80: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	62,  // 81: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
 	31,  // 82: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	68,  // 83: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	44,  // 84: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	89,  // 85: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	77,  // 86: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 87: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 88: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	65,  // 89: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	74,  // 90: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	74,  // 91: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	68,  // 92: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 93: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	74,  // 94: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	68,  // 95: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	74,  // 96: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	47,  // 97: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	45,  // 98: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	62,  // 99: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	68,  // 100: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	66,  // 101: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	74,  // 102: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	84,  // 103: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	45,  // 104: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	66,  // 105: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	74,  // 106: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	74,  // 107: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	66,  // 108: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	51,  // 109: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	63,  // 110: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	68,  // 111: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	64,  // 112: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	53,  // 113: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	80,  // 114: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	70,  // 115: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	59,  // 116: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	90,  // 117: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	91,  // 118: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	92,  // 119: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	60,  // 120: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	93,  // 121: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	94,  // 122: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	95,  // 123: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 124: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	44,  // 125: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	96,  // 126: varve.namespace.Answer.places:type_name -> varve.block.Place
-	50,  // 127: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	54,  // 128: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	97,  // 129: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	48,  // 130: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	98,  // 131: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	46,  // 132: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	33,  // 133: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	40,  // 134: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	99,  // 135: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	100, // 136: varve.namespace.Located.file:type_name -> varve.v1.File
-	96,  // 137: varve.namespace.Located.places:type_name -> varve.block.Place
-	78,  // 138: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	77,  // 139: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	96,  // 140: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	84,  // 141: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	66,  // 142: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	84,  // 143: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	71,  // 144: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	96,  // 145: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	146, // [146:146] is the sub-list for method output_type
-	146, // [146:146] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	35,  // 83: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	69,  // 84: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	45,  // 85: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	90,  // 86: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	34,  // 87: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	78,  // 88: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 89: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 90: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	66,  // 91: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	75,  // 92: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	75,  // 93: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	69,  // 94: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 95: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	75,  // 96: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	69,  // 97: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	75,  // 98: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	48,  // 99: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	46,  // 100: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	63,  // 101: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	69,  // 102: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	67,  // 103: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	75,  // 104: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	85,  // 105: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	46,  // 106: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	67,  // 107: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	75,  // 108: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	75,  // 109: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	67,  // 110: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	52,  // 111: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	64,  // 112: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	69,  // 113: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	65,  // 114: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	54,  // 115: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	81,  // 116: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	71,  // 117: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	60,  // 118: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	91,  // 119: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	92,  // 120: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	93,  // 121: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	61,  // 122: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	94,  // 123: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	95,  // 124: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	96,  // 125: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 126: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	45,  // 127: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	97,  // 128: varve.namespace.Answer.places:type_name -> varve.block.Place
+	51,  // 129: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	55,  // 130: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	98,  // 131: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	49,  // 132: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	99,  // 133: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	47,  // 134: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	33,  // 135: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	41,  // 136: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	100, // 137: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	60,  // 138: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	101, // 139: varve.namespace.Located.file:type_name -> varve.v1.File
+	97,  // 140: varve.namespace.Located.places:type_name -> varve.block.Place
+	79,  // 141: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	78,  // 142: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	97,  // 143: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	71,  // 144: varve.namespace.Located.error:type_name -> varve.v1.Error
+	85,  // 145: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	67,  // 146: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	85,  // 147: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	72,  // 148: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	97,  // 149: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	150, // [150:150] is the sub-list for method output_type
+	150, // [150:150] is the sub-list for method input_type
+	150, // [150:150] is the sub-list for extension type_name
+	150, // [150:150] is the sub-list for extension extendee
+	0,   // [0:150] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -6581,16 +6671,17 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_ListReferences)(nil),
 		(*Query_FindCall)(nil),
 		(*Query_CheckDate)(nil),
+		(*Query_LocateMany)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[41].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[58].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[42].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   63,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4435,7 +4435,7 @@ type File struct {
 	// For what a transaction has written itself: a number that is greater after each write. With `version` it tells
 	// a reader of several files whether each is still the one that was listed.
 	Written uint64 `protobuf:"varint,600,opt,name=written,proto3" json:"written,omitempty"`
-	// Those that the S3 door keeps with an object, such as Content-Encoding, so that a copy can keep them. Not in listings.
+	// Those that the S3 door keeps with an object, such as Content-Encoding, so that a copy can keep them. In listings they come with the metadata.
 	S3Headers     map[string]string `protobuf:"bytes,601,rep,name=s3_headers,json=s3Headers,proto3" json:"s3_headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4807,6 +4807,184 @@ func (x *ListResponse) GetState() []byte {
 	return nil
 }
 
+type ReadFilesRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Ref       string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	// From 1 to 1,000.
+	Paths         []string `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFilesRequest) Reset() {
+	*x = ReadFilesRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFilesRequest) ProtoMessage() {}
+
+func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
+func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *ReadFilesRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ReadFilesRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *ReadFilesRequest) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+type ReadFilesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of the first paths, and at least one. A reply ends at about 4 MiB, or before a file that cannot be read
+	// just now. Ask for the rest at the version that it names, or else in the same transaction.
+	Contents      []*Content `protobuf:"bytes,1,rep,name=contents,proto3" json:"contents,omitempty"`
+	At            uint64     `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFilesResponse) Reset() {
+	*x = ReadFilesResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFilesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFilesResponse) ProtoMessage() {}
+
+func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
+func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *ReadFilesResponse) GetContents() []*Content {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+func (x *ReadFilesResponse) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+// Content is a whole file, or else the reason why ReadFiles cannot give it.
+type Content struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With its metadata, its etag, and the sha256 and size of each block.
+	File *File  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// not_found or damaged; or invalid, for a malformed path or a file of over 1 MiB.
+	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Content) Reset() {
+	*x = Content{}
+	mi := &file_varvepb_varve_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Content) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Content) ProtoMessage() {}
+
+func (x *Content) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Content.ProtoReflect.Descriptor instead.
+func (*Content) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *Content) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *Content) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Content) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type CreateSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -4819,7 +4997,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4831,7 +5009,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4844,7 +5022,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -4886,7 +5064,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4898,7 +5076,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4911,7 +5089,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -4946,7 +5124,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4958,7 +5136,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4971,7 +5149,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -4998,7 +5176,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5010,7 +5188,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5023,7 +5201,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -5053,7 +5231,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5243,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5256,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Snapshot) GetName() string {
@@ -5126,7 +5304,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5138,7 +5316,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5151,7 +5329,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -5201,7 +5379,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5213,7 +5391,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5226,7 +5404,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -5263,7 +5441,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5275,7 +5453,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5288,7 +5466,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -5364,7 +5542,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5554,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5567,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -5447,7 +5625,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5459,7 +5637,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5472,7 +5650,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -5518,7 +5696,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5530,7 +5708,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5543,7 +5721,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Difference) GetPath() string {
@@ -5594,7 +5772,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5606,7 +5784,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5619,7 +5797,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -5653,7 +5831,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5665,7 +5843,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5678,7 +5856,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -5708,7 +5886,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5720,7 +5898,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +5911,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -5809,7 +5987,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5821,7 +5999,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +6012,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -5886,7 +6064,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +6076,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5911,7 +6089,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -5950,7 +6128,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5962,7 +6140,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5975,7 +6153,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 type ListTransactionsRequest struct {
@@ -5989,7 +6167,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6001,7 +6179,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6014,7 +6192,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -6041,7 +6219,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6053,7 +6231,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6066,7 +6244,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -6098,7 +6276,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6110,7 +6288,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6123,7 +6301,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Transaction) GetRef() string {
@@ -6205,7 +6383,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6217,7 +6395,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6230,7 +6408,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -6266,7 +6444,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6278,7 +6456,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6291,7 +6469,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -6806,7 +6984,18 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x16\n" +
 	"\x06branch\x18\x04 \x01(\bR\x06branch\x12\x14\n" +
-	"\x05state\x18i \x01(\fR\x05state\"\x8f\x01\n" +
+	"\x05state\x18i \x01(\fR\x05state\"X\n" +
+	"\x10ReadFilesRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
+	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x14\n" +
+	"\x05paths\x18\x03 \x03(\tR\x05paths\"R\n" +
+	"\x11ReadFilesResponse\x12-\n" +
+	"\bcontents\x18\x01 \x03(\v2\x11.varve.v1.ContentR\bcontents\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\"h\n" +
+	"\aContent\x12\"\n" +
+	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12%\n" +
+	"\x05error\x18\x03 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\x8f\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x12\n" +
@@ -6944,7 +7133,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\xed\x11\n" +
+	"\x05ADMIN\x10\x032\xb3\x12\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -6967,7 +7156,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06Commit\x12\x17.varve.v1.CommitRequest\x1a\x11.varve.v1.Outcome\x124\n" +
 	"\x06Settle\x12\x17.varve.v1.SettleRequest\x1a\x11.varve.v1.Outcome\x125\n" +
 	"\x04Stat\x12\x15.varve.v1.StatRequest\x1a\x16.varve.v1.StatResponse\x125\n" +
-	"\x04List\x12\x15.varve.v1.ListRequest\x1a\x16.varve.v1.ListResponse\x122\n" +
+	"\x04List\x12\x15.varve.v1.ListRequest\x1a\x16.varve.v1.ListResponse\x12D\n" +
+	"\tReadFiles\x12\x1a.varve.v1.ReadFilesRequest\x1a\x1b.varve.v1.ReadFilesResponse\x122\n" +
 	"\x03Log\x12\x14.varve.v1.LogRequest\x1a\x15.varve.v1.LogResponse\x125\n" +
 	"\x04Diff\x12\x15.varve.v1.DiffRequest\x1a\x16.varve.v1.DiffResponse\x12G\n" +
 	"\n" +
@@ -6996,7 +7186,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 96)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -7064,34 +7254,37 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*Block)(nil),                    // 63: varve.v1.Block
 	(*ListRequest)(nil),              // 64: varve.v1.ListRequest
 	(*ListResponse)(nil),             // 65: varve.v1.ListResponse
-	(*CreateSnapshotRequest)(nil),    // 66: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 67: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 68: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 69: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 70: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 71: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 72: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 73: varve.v1.LogEntry
-	(*DiffRequest)(nil),              // 74: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 75: varve.v1.DiffResponse
-	(*Difference)(nil),               // 76: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 77: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 78: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 79: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 80: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 81: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 82: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 83: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 84: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 85: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 86: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 87: varve.v1.AuditResponse
-	nil,                              // 88: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 89: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 90: varve.v1.Put.MetadataEntry
-	nil,                              // 91: varve.v1.Put.S3HeadersEntry
-	nil,                              // 92: varve.v1.File.MetadataEntry
-	nil,                              // 93: varve.v1.File.S3HeadersEntry
+	(*ReadFilesRequest)(nil),         // 66: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),        // 67: varve.v1.ReadFilesResponse
+	(*Content)(nil),                  // 68: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),    // 69: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 70: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 71: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 72: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 73: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 74: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 75: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 76: varve.v1.LogEntry
+	(*DiffRequest)(nil),              // 77: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 78: varve.v1.DiffResponse
+	(*Difference)(nil),               // 79: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 80: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 81: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 82: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 83: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 84: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 85: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 86: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 87: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 88: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 89: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 90: varve.v1.AuditResponse
+	nil,                              // 91: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 92: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 93: varve.v1.Put.MetadataEntry
+	nil,                              // 94: varve.v1.Put.S3HeadersEntry
+	nil,                              // 95: varve.v1.File.MetadataEntry
+	nil,                              // 96: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	2,  // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -7107,13 +7300,13 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	29, // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	27, // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	22, // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	88, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	91, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	23, // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	23, // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	24, // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	25, // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	26, // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	89, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	92, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	29, // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
 	36, // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
 	40, // 22: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
@@ -7129,8 +7322,8 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	54, // 32: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	55, // 33: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	51, // 34: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	90, // 35: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	91, // 36: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	93, // 35: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	94, // 36: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
 	4,  // 37: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
 	50, // 38: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
 	56, // 39: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
@@ -7140,93 +7333,98 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	4,  // 43: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
 	62, // 44: varve.v1.StatResponse.file:type_name -> varve.v1.File
 	63, // 45: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	92, // 46: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	95, // 46: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
 	63, // 47: varve.v1.File.blocks:type_name -> varve.v1.Block
-	93, // 48: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	96, // 48: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
 	62, // 49: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	4,  // 50: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,  // 51: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	70, // 52: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	73, // 53: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	76, // 54: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	63, // 55: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,  // 56: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	56, // 57: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,  // 58: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	85, // 59: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,  // 60: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20, // 61: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30, // 62: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32, // 63: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33, // 64: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35, // 65: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	38, // 66: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	13, // 67: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14, // 68: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15, // 69: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16, // 70: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18, // 71: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	43, // 72: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	44, // 73: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	45, // 74: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	47, // 75: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	48, // 76: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	57, // 77: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	59, // 78: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	60, // 79: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	64, // 80: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	71, // 81: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	74, // 82: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	77, // 83: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	86, // 84: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,  // 85: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	79, // 86: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	80, // 87: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	81, // 88: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	81, // 89: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	83, // 90: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	66, // 91: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	67, // 92: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	68, // 93: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,  // 94: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21, // 95: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31, // 96: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29, // 97: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34, // 98: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	37, // 99: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	39, // 100: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	12, // 101: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12, // 102: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12, // 103: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17, // 104: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19, // 105: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	42, // 106: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	42, // 107: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	46, // 108: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	42, // 109: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	49, // 110: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,  // 111: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,  // 112: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	61, // 113: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	65, // 114: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	72, // 115: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	75, // 116: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	78, // 117: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	87, // 118: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,  // 119: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,  // 120: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,  // 121: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	82, // 122: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	85, // 123: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	84, // 124: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,  // 125: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,  // 126: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	69, // 127: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	94, // [94:128] is the sub-list for method output_type
-	60, // [60:94] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	68, // 50: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	62, // 51: varve.v1.Content.file:type_name -> varve.v1.File
+	2,  // 52: varve.v1.Content.error:type_name -> varve.v1.Error
+	4,  // 53: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,  // 54: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	73, // 55: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	76, // 56: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	79, // 57: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	63, // 58: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,  // 59: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	56, // 60: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,  // 61: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	88, // 62: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	6,  // 63: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20, // 64: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30, // 65: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32, // 66: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33, // 67: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35, // 68: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	38, // 69: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	13, // 70: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14, // 71: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15, // 72: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16, // 73: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18, // 74: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	43, // 75: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	44, // 76: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	45, // 77: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	47, // 78: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	48, // 79: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	57, // 80: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	59, // 81: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	60, // 82: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	64, // 83: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	66, // 84: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	74, // 85: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	77, // 86: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	80, // 87: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	89, // 88: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,  // 89: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	82, // 90: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	83, // 91: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	84, // 92: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	84, // 93: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	86, // 94: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	69, // 95: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	70, // 96: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	71, // 97: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	7,  // 98: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21, // 99: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31, // 100: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29, // 101: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34, // 102: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	37, // 103: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	39, // 104: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	12, // 105: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12, // 106: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12, // 107: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17, // 108: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19, // 109: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	42, // 110: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	42, // 111: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	46, // 112: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	42, // 113: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	49, // 114: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,  // 115: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,  // 116: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	61, // 117: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	65, // 118: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	67, // 119: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	75, // 120: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	78, // 121: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	81, // 122: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	90, // 123: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,  // 124: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,  // 125: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,  // 126: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	85, // 127: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	88, // 128: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	87, // 129: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,  // 130: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,  // 131: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	72, // 132: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	98, // [98:133] is the sub-list for method output_type
+	63, // [63:98] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -7254,14 +7452,14 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[84].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[87].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   93,
+			NumMessages:   96,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -196,34 +196,37 @@ func TestCorruptShardsOfAStripeNeverReachAClient(t *testing.T) {
 	scene.WantCode(t, "a range that four shards lack", err, client.Damaged)
 }
 
+// corruptCopy spoils byte 2500 of a small file, on a store that holds little else.
+func corruptCopy(t *testing.T, cluster *harness.Cluster, holder string, data []byte) {
+	t.Helper()
+	// A quiet store moves the copy out of its first segment, which is mostly zeros. Only then does it lie still.
+	harness.Eventually(t, holder+" to pack its copy", func() error {
+		segments, _ := filepath.Glob(filepath.Join(cluster.Node(holder).Dir, "store", "segments", "*.segment"))
+		if len(segments) != 1 {
+			return fmt.Errorf("it has the segments %v", segments)
+		}
+		stored, err := os.ReadFile(segments[0])
+		if err != nil {
+			return err
+		}
+		if copies := bytes.Count(stored, data); copies == 0 || len(stored) > (copies+1)*len(data) {
+			return fmt.Errorf("its segment has %d bytes, and %d copies", len(stored), copies)
+		}
+		// A late send may have left it a second copy.
+		for at := bytes.Index(stored, data); at >= 0; at = bytes.Index(stored, data) {
+			flip(t, segments[0], int64(at+2500))
+			clear(stored[:at+len(data)])
+		}
+		return nil
+	})
+}
+
 func TestCorruptCopiesOfASmallFileNeverReachAClient(t *testing.T) {
 	cluster := scene.Start(t, 4, scene.NoRepair)
 	c, data := cluster.Client(), scene.Content("small", 5000)
 	scene.Create(t, c, "tiles", client.CreateOptions{})
 	scene.Put(t, c, "tiles/small", data)
-	corrupt := func(holder string) {
-		t.Helper()
-		// A quiet store moves the copy out of its first segment, which is mostly zeros. Only then does it lie still.
-		harness.Eventually(t, holder+" to pack its copy", func() error {
-			segments, _ := filepath.Glob(filepath.Join(cluster.Node(holder).Dir, "store", "segments", "*.segment"))
-			if len(segments) != 1 {
-				return fmt.Errorf("it has the segments %v", segments)
-			}
-			stored, err := os.ReadFile(segments[0])
-			if err != nil {
-				return err
-			}
-			if copies := bytes.Count(stored, data); copies == 0 || len(stored) > (copies+1)*len(data) {
-				return fmt.Errorf("its segment has %d bytes, and %d copies", len(stored), copies)
-			}
-			// A late send may have left it a second copy.
-			for at := bytes.Index(stored, data); at >= 0; at = bytes.Index(stored, data) {
-				flip(t, segments[0], int64(at+2500))
-				clear(stored[:at+len(data)])
-			}
-			return nil
-		})
-	}
+	corrupt := func(holder string) { corruptCopy(t, cluster, holder, data) }
 	holders := scene.OnlyBlock(t, c, "tiles/small", "3x", 3).Nodes
 	corrupt(holders[0])
 	corrupt(holders[1])

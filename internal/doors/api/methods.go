@@ -52,6 +52,7 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		"GetNamespace":   method(g.Namespaces.GetNamespace, named[*varvepb.GetNamespaceRequest](access.Read)),
 		"Stat":           method(g.Reads.Stat, readerAtRef),
 		"List":           method(g.Reads.List, readerAtRef),
+		"ReadFiles":      method(g.Reads.ReadFiles, readerAtRef),
 		"Log":            method(g.Reads.Log, readerAtRef),
 		"Diff":           method(g.Reads.Diff, readerAtBothRefs),
 		"ListSnapshots":  method(g.Reads.ListSnapshots, reader),

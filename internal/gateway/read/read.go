@@ -97,9 +97,13 @@ func (d *Download) find(ctx context.Context, ref string) error {
 	if err != nil {
 		return err
 	}
-	d.first, d.branch = answer.Located, answer.Branch
-	d.File, d.At, d.Offset, d.Length = d.first.File, d.first.At, d.first.Offset, d.first.Length
+	d.take(answer.Located, answer.Branch)
 	return nil
+}
+
+func (d *Download) take(found *pb.Located, branch bool) {
+	d.first, d.branch = found, branch
+	d.File, d.At, d.Offset, d.Length = found.File, found.At, found.Offset, found.Length
 }
 
 // Open finds a file. No byte of it is read until Send. If it is more than can be fetched at once, its

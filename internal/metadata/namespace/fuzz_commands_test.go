@@ -236,5 +236,6 @@ func queries(pack *blockpb.Pack, blocks []*blockpb.Block) []*pb.Query {
 		{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: shardNames(pack)}}},
 		{Op: &pb.Query_TakeInventory{TakeInventory: &pb.TakeInventory{All: true}}},
 		{Op: &pb.Query_ListLost{ListLost: &varvepb.ListLostRequest{}}},
+		{Op: &pb.Query_LocateMany{LocateMany: &pb.LocateMany{Files: []*pb.Locate{{Path: "b", Length: 100}, {Path: "absent"}}}}},
 	}
 }

@@ -3,6 +3,7 @@ package namespace
 import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -26,4 +27,22 @@ func (t tree) lookUp(paths []string) (*varvepb.ListResponse, error) {
 		}
 	}
 	return found, nil
+}
+
+// locateMany ends as a page does. The files may be for several clients, so each has its own error.
+func (t tree) locateMany(files []*pb.Locate) []*pb.Located {
+	many, bytes := make([]*pb.Located, 0, len(files)), 0
+	for i, file := range files {
+		if i > 0 {
+			if bytes += many[i-1].SizeVT(); bytes > maxPageBytes || spent(t.rows) {
+				break
+			}
+		}
+		found, err := t.locate(file)
+		if err != nil {
+			found = &pb.Located{At: t.at, Error: errs.From(err, errs.Invalid)}
+		}
+		many = append(many, found)
+	}
+	return many
 }

@@ -84,6 +84,8 @@ func (q query) run(asked *pb.Query) error {
 	switch op := asked.Op.(type) {
 	case *pb.Query_Locate:
 		q.answer.Located, err = t.locate(op.Locate)
+	case *pb.Query_LocateMany:
+		q.answer.Many = t.locateMany(op.LocateMany.GetFiles())
 	case *pb.Query_List:
 		if q.answer.Listing, err = q.watch.list(t, op.List); err == nil {
 			q.answer.Listing.Branch = q.answer.Branch
@@ -267,7 +269,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 			listed.Blocks = append(listed.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(file.Blocks[i].Sha256), Size: uint64(file.Blocks[i].Size)})
 		}
 		if q.GetMetadata() {
-			listed.Metadata = metadataMap(file.Metadata)
+			listed.Metadata, listed.S3Headers = metadataMap(file.Metadata), metadataMap(file.Object.GetHeaders())
 			blocks += len(strings.Join(file.Metadata, "")) / listedBlockBytes
 		}
 		page.Files, blocks, bytes = append(page.Files, listed), blocks+len(listed.Blocks), bytes+listed.SizeVT()

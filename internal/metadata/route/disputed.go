@@ -26,7 +26,11 @@ func (c *Client) corroborate(ctx context.Context, ns *clusterpb.Namespace, query
 		return nil
 	}
 	// The head may have moved on by the time that the others are asked.
-	if at := cmp.Or(answer.Located.GetAt(), answer.Listing.GetAt(), answer.Objects.GetAt()); query.Ref == "" && at != 0 {
+	at := cmp.Or(answer.Located.GetAt(), answer.Listing.GetAt(), answer.Objects.GetAt())
+	if len(answer.Many) > 0 {
+		at = answer.Many[0].At
+	}
+	if query.Ref == "" && at != 0 {
 		query = query.CloneVT()
 		query.Ref = names.VersionRef(at)
 	}
@@ -44,7 +48,7 @@ func (c *Client) corroborate(ctx context.Context, ns *clusterpb.Namespace, query
 // ReadsForClient reports whether a query is a client's read. That leaves out what depends on the moment or the replica, and so cannot be compared.
 func ReadsForClient(query *pb.Query) bool {
 	switch query.Op.(type) {
-	case *pb.Query_Locate, *pb.Query_List, *pb.Query_ListObjects, *pb.Query_Log, *pb.Query_Diff, *pb.Query_ListSnapshots,
+	case *pb.Query_Locate, *pb.Query_LocateMany, *pb.Query_List, *pb.Query_ListObjects, *pb.Query_Log, *pb.Query_Diff, *pb.Query_ListSnapshots,
 		*pb.Query_ListParts, *pb.Query_ListUploads, *pb.Query_CheckDate:
 		return true
 	}

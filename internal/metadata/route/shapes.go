@@ -48,6 +48,8 @@ func FitsQuery(answer *pb.Answer, query *pb.Query) bool {
 	switch op := query.Op.(type) {
 	case *pb.Query_Locate:
 		return coversRange(answer.Located, op.Locate)
+	case *pb.Query_LocateMany:
+		return coverRanges(answer.Many, op.LocateMany.GetFiles())
 	case *pb.Query_Describe:
 		return answer.Description.GetSettings() != nil
 	case *pb.Query_Find:
@@ -83,6 +85,15 @@ func fitsFallbacks(page *pb.Fallbacks) bool {
 		return len(f.Successors) != len(f.Places) || slices.ContainsFunc(f.Places, malformedPlace) ||
 			slices.ContainsFunc(f.Successors, func(i uint32) bool { return int(i) >= len(page.Successors) })
 	})
+}
+
+func coverRanges(many []*pb.Located, asked []*pb.Locate) bool {
+	for i, found := range many {
+		if i == len(asked) || found.Error == nil && !coversRange(found, asked[i]) {
+			return false
+		}
+	}
+	return len(many) > 0 || len(asked) == 0
 }
 
 // coversRange reports whether the range is the one that was asked for, and each place holds some of it, from its first byte on.

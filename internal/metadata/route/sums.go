@@ -23,7 +23,10 @@ func SumOf(m interface {
 // and what else can change under a version.
 func sumOfFixed(answer *pb.Answer) uint64 {
 	answer = substance(answer)
-	if found := answer.Located; found != nil {
+	for _, found := range append(answer.Many, answer.Located) {
+		if found == nil {
+			continue
+		}
 		found.Expires, found.Fallbacks = false, nil
 		for _, place := range found.Places {
 			place.Pack, place.Offset, place.SliceHashes = nil, 0, nil
