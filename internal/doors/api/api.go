@@ -58,11 +58,6 @@ func New(g *gateway.Gateway, f *admin.Fleet, guard *access.Guard, log *slog.Logg
 // ServeHTTP routes by hand, since a ServeMux would redirect "a/../b" to another file instead of refusing it.
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	route, rest, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
-	if wantsProcessing(r) {
-		p := newProcessing(w)
-		defer p.begin()
-		w = p
-	}
 	caller, err := d.guard.Basic(r)
 	if err == nil {
 		r, err = withSame(r)
@@ -151,10 +146,7 @@ func tellsOfChange(response proto.Message) bool {
 
 // nameGateways tells a caller that may use a namespace where its small requests should go.
 func (d *door) nameGateways(w http.ResponseWriter, namespace string) {
-	named := d.gateway.HomeGateways(namespace)
-	if p, is := w.(*processing); is {
-		p.gateways = named
-	} else if named != nil {
+	if named := d.gateway.HomeGateways(namespace); named != nil {
 		w.Header()[varvepb.HeaderGateways] = named
 	}
 }

@@ -8,20 +8,19 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
 
-const (
-	// restPatience is for the rest of a request whose first bytes have come. A slower one is for net/http and the doors' own rules.
-	restPatience = 20 * time.Millisecond
-	// A request that has taken watchAfter learns if its client leaves.
-	watchAfter = 100 * time.Millisecond
-)
+// A write may take writeTimeout, as the doors have it, and up to writeSlack more, so that few writes move the deadline.
+const writeTimeout, writeSlack = time.Minute, 5 * time.Second
 
 // conn is a connection that has been taken over. While it is idle it holds no buffer.
+//
+// A request that is answered in time moves no deadline, and sets and stops one timer.
 type conn struct {
 	net.Conn
 	server *Server
@@ -29,11 +28,19 @@ type conn struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	busy   atomic.Bool
+	// rested is when its last request ended, and writeBy is its write deadline. Both are on the server's clock.
+	rested, writeBy atomic.Int64
 
-	// first is the first byte of the next request. Once watch has fired, it is watch that reads it, and says so in watched.
+	// arriving is cleared by whichever comes first: the request's last byte, or the timer.
+	arriving atomic.Bool
+	// first is the first byte of the next request. Once the timer has fired, it is onLate that reads it, and says so in watched.
 	first   [1]byte
-	watch   *time.Timer
+	timer   *time.Timer
 	watched chan error
+
+	mu sync.Mutex
+	// announces is set while the client is to be told that its reply is late.
+	announces bool
 }
 
 func (s *Server) newConn(raw net.Conn, remote string) *conn {
@@ -57,27 +64,27 @@ func (c *conn) serve(early []byte) {
 
 // serveLean returns the start of a request that it cannot serve, or nil if the connection is to be closed.
 func (c *conn) serveLean(early []byte) (unused []byte) {
+	c.rest()
 	c.allow(c.server.full.IdleTimeout)
 	var err error
 	if copy(c.first[:], early) == 0 {
 		err = c.readFirst()
 	}
 	for err == nil {
-		c.busy.Store(true)
-		buffer := append(recycle.Get(maxHeadBytes + maxBodyBytes)[:0], c.first[0])
-		r, buffer := c.readRequest(buffer)
-		if r == nil {
+		c.begin()
+		r, buffer := c.readRequest(append(recycle.Get(maxHeadBytes + maxBodyBytes)[:0], c.first[0]))
+		if r == nil || !c.arriving.Swap(false) {
+			if !c.timer.Stop() {
+				<-c.watched
+			}
 			return buffer
 		}
-		c.allow(c.server.full.IdleTimeout)
-		c.startWatch()
 		whole := c.answer(r)
-		watching := !c.watch.Stop()
-		if recycle.Put(buffer); !whole {
+		watching := !c.timer.Stop()
+		if !whole {
 			return nil
 		}
-		if c.busy.Store(false); watching {
-			c.allow(c.server.full.IdleTimeout)
+		if c.rest(); watching {
 			err = <-c.watched
 		} else {
 			err = c.readFirst()
@@ -86,37 +93,87 @@ func (c *conn) serveLean(early []byte) (unused []byte) {
 	return nil
 }
 
+func (c *conn) begin() {
+	c.busy.Store(true)
+	if c.arriving.Store(true); c.timer == nil {
+		c.timer = time.AfterFunc(lateAfter, c.onLate)
+	} else {
+		c.timer.Reset(lateAfter)
+	}
+}
+
+func (c *conn) rest() {
+	c.rested.Store(int64(c.server.clock()))
+	c.busy.Store(false)
+}
+
 func (c *conn) allow(wait time.Duration) {
 	_ = c.SetReadDeadline(time.Now().Add(wait)) // If the connection is broken, its next read says so.
 }
 
+// readFirst moves the read deadline only when that has passed.
 func (c *conn) readFirst() error {
 	for {
-		if n, err := c.Read(c.first[:]); n > 0 {
+		n, err := c.Read(c.first[:])
+		if n > 0 {
 			return nil
-		} else if err != nil {
+		}
+		left := c.server.full.IdleTimeout
+		if !c.busy.Load() {
+			left -= c.server.clock() - time.Duration(c.rested.Load())
+		}
+		if err != nil && (left <= 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
 			return err
 		}
+		c.allow(left)
 	}
 }
 
-func (c *conn) startWatch() {
-	if c.watch != nil {
-		c.watch.Reset(watchAfter)
+// onLate leaves a request that is still arriving to net/http and the doors' own rules. Any other learns from now on if its client leaves.
+func (c *conn) onLate() {
+	if c.arriving.Swap(false) {
+		c.allow(-1)
+		c.watched <- nil
 		return
 	}
-	c.watch = time.AfterFunc(watchAfter, func() {
-		err := c.readFirst()
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			c.cancel()
+	err := c.announce()
+	if err == nil {
+		err = c.readFirst()
+	}
+	if err != nil {
+		c.cancel()
+	}
+	c.watched <- err
+}
+
+func (c *conn) announce() (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.announces {
+		if err = c.send(appendInterim(nil, http.StatusProcessing)); err != nil {
+			_ = c.Close() // No reply may follow half a line.
 		}
-		c.watched <- err
-	})
+	}
+	return err
+}
+
+func (c *conn) setAnnounces(announces bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.announces = announces
+}
+
+func (c *conn) send(data []byte) error {
+	if due := c.server.clock() + writeTimeout; int64(due) > c.writeBy.Load() {
+		c.writeBy.Store(int64(due + writeSlack))
+		_ = c.SetWriteDeadline(time.Now().Add(writeTimeout + writeSlack)) // If the connection is broken, the write says so.
+	}
+	_, err := c.Write(data)
+	return err
 }
 
 // readRequest adds to the buffer, and returns a request if that is just what the buffer then holds.
-func (c *conn) readRequest(buffer []byte) (*http.Request, []byte) {
-	c.allow(restPatience)
+func (c *conn) readRequest(buffer []byte) (*request, []byte) {
 	more := func() bool {
 		n, err := c.Read(buffer[len(buffer):cap(buffer)])
 		buffer = buffer[:len(buffer)+n]
@@ -129,8 +186,8 @@ func (c *conn) readRequest(buffer []byte) (*http.Request, []byte) {
 		}
 		end = bytes.Index(buffer[:min(len(buffer), maxHeadBytes)], []byte(endOfHead))
 	}
-	r := &http.Request{RemoteAddr: c.remote}
-	if !parseHead(string(buffer[:end+len("\r\n")]), r) || !c.server.suits(r) {
+	r := &request{exchange: c.server.exchanges.Get().(*exchange)}
+	if !r.parseHead(string(buffer[:end+len("\r\n")])) || !c.server.suits(&r.Request) {
 		return nil, buffer
 	}
 	end += len(endOfHead)
@@ -140,22 +197,29 @@ func (c *conn) readRequest(buffer []byte) (*http.Request, []byte) {
 	if len(buffer) != size {
 		return nil, buffer
 	}
-	content := &body{}
-	content.Reset(buffer[end:])
-	r.Body = content
+	r.body, r.ctx.Context = body{buffer: buffer, unread: buffer[end:]}, c.ctx
+	r.Body, r.RemoteAddr = &r.body, c.remote
+	r.Request = *r.WithContext(&r.ctx)
 	return r, buffer
 }
 
 // answer reports whether the connection can take another request. Like net/http, it lets a panic end only the connection.
-func (c *conn) answer(r *http.Request) (whole bool) {
+func (c *conn) answer(r *request) (whole bool) {
 	defer func() {
+		r.ctx.end()
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // As net/http compares it.
 			c.server.full.ErrorLog.Printf("http: panic serving %v: %v\n%s", c.remote, cause, debug.Stack())
 		}
 	}()
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	w := &reply{conn: c.Conn, header: http.Header{}}
-	c.server.handler.ServeHTTP(w, r.WithContext(ctx))
-	return w.finish()
+	if r.ContentLength == 0 {
+		r.body.release()
+	}
+	c.setAnnounces(wantsProcessing(&r.Request))
+	r.reply.conn = c
+	c.server.handler.ServeHTTP(&r.reply, &r.Request)
+	whole = r.reply.finish()
+	r.body.release()
+	r.exchange.reset()
+	c.server.exchanges.Put(r.exchange)
+	return whole
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,9 @@ type Server struct {
 	connContext func(context.Context, net.Conn) context.Context
 	prefix      string
 	returns     *returns
+	started     time.Time
+	exchanges   sync.Pool // of *exchange
+	date        atomic.Pointer[date]
 
 	mu       sync.Mutex
 	conns    map[*conn]struct{}
@@ -35,8 +39,10 @@ type Server struct {
 
 // New takes a server that has a Handler, a ConnContext, an IdleTimeout and an ErrorLog. Requests whose paths have the
 // prefix may take the lean path. Their replies should have a Content-Length, and their writers can neither flush nor hijack.
+// Nothing may use a request's or a reply's Header once the handler has returned. The strings in them stay valid.
 func New(full *http.Server, prefix string) *Server {
 	s := &Server{full: full, handler: full.Handler, connContext: full.ConnContext, prefix: prefix, returns: newReturns(), conns: map[*conn]struct{}{}}
+	s.started, s.exchanges.New = time.Now(), func() any { return newExchange() }
 	full.Handler = http.HandlerFunc(s.serveFully)
 	full.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		c, _ = unwrap(c)
@@ -44,6 +50,8 @@ func New(full *http.Server, prefix string) *Server {
 	}
 	return s
 }
+
+func (s *Server) clock() time.Duration { return time.Since(s.started) }
 
 // Serve is that of http.Server.
 func (s *Server) Serve(listener net.Listener) error {
@@ -104,12 +112,12 @@ func (s *Server) serveFully(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if !s.suits(r) {
-		s.handler.ServeHTTP(w, r)
+		s.handleFully(w, r)
 		return
 	}
 	body, counted := &io.LimitedReader{R: r.Body, N: r.ContentLength}, *r
 	counted.Body = io.NopCloser(body)
-	s.handler.ServeHTTP(w, &counted)
+	s.handleFully(w, &counted)
 	control := http.NewResponseController(w)
 	if body.N > 0 || endsConnection(w.Header()) || control.Flush() != nil {
 		return

@@ -27,6 +27,7 @@ type rig struct {
 	conn   net.Conn
 	in     *bufio.Reader
 	left   chan struct{}
+	kept   []context.Context
 }
 
 func withRig(t *testing.T, test func(*rig)) {
@@ -72,6 +73,16 @@ func (rig *rig) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case <-r.Context().Done():
 			close(rig.left)
 		case <-time.After(time.Second):
+		}
+	case "/v1/late":
+		w.Header().Set("Early", "set")
+		time.Sleep(2 * idleTimeout)
+	case "/v1/keep":
+		rig.kept = append(rig.kept, r.Context())
+		if len(body) > 0 {
+			child, cancel := context.WithCancel(r.Context())
+			rig.t.Cleanup(cancel)
+			rig.kept = append(rig.kept, child)
 		}
 	case "/v1/large":
 		answer += strings.Repeat("x", 3*heldBytes)
@@ -227,7 +238,7 @@ func TestASlowRequestIsWatched(t *testing.T) {
 		_ = r.conn.Close()
 		select {
 		case <-r.left:
-		case <-time.After(2 * watchAfter):
+		case <-time.After(200 * time.Millisecond):
 			t.Error("the handler never learned that its client had left")
 		}
 	})
@@ -240,6 +251,65 @@ func TestAnIdleConnectionIsClosed(t *testing.T) {
 			t.Errorf("it was closed after %v", time.Since(began))
 		}
 	})
+}
+
+func TestAConnectionInUseOutlivesTheIdleTimeout(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for range 5 {
+			time.Sleep(idleTimeout * 2 / 3)
+			r.send(post("/v1/echo", "a"))
+			r.expect("lean a")
+		}
+		began := time.Now()
+		if r.expectBreak(); time.Since(began) != idleTimeout {
+			t.Errorf("it was closed after %v", time.Since(began))
+		}
+	})
+}
+
+func TestALateReplyIsAnnouncedAndThenArrivesWhole(t *testing.T) {
+	for want, fields := range map[string]string{"lean a": "", "full a": "X: 1\r\nX: 2\r\n"} {
+		withRig(t, func(r *rig) {
+			began := time.Now()
+			r.send(post("/v1/late", "a", fields, "Prefer: processing\r\n"))
+			if r.expectStatus(http.StatusProcessing); time.Since(began) != lateAfter {
+				t.Errorf("it was announced after %v", time.Since(began))
+			}
+			response, err := http.ReadResponse(r.in, nil)
+			if err != nil {
+				r.t.Fatal(err)
+			}
+			defer response.Body.Close()
+			if body, _ := io.ReadAll(response.Body); string(body) != want || response.Header.Get("Early") != "set" {
+				t.Errorf("got %v with %q", response, body)
+			}
+			r.send(post("/v1/late", "a", fields))
+			r.expectStatus(http.StatusOK)
+		})
+	}
+}
+
+func TestARequestsContextEndsWithIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for _, body := range []string{"", "with a child"} {
+			r.send(post("/v1/keep", body))
+			r.expect("lean " + body)
+		}
+		synctest.Wait()
+		for i, ctx := range r.kept {
+			if ctx.Err() == nil || context.Cause(ctx) == nil {
+				r.t.Fatalf("context %d goes on", i)
+			}
+			<-ctx.Done()
+		}
+	})
+}
+
+func TestFieldsAreWrittenAsNetHTTPWritesThem(t *testing.T) {
+	header, want := http.Header{"B": {" two\r\nLines: x ", "more"}, "A": {""}, "Not a name": {"x"}, "C": nil}, &strings.Builder{}
+	if _ = header.Write(want); string(appendFields(nil, header)) != want.String() {
+		t.Errorf("got %q, want %q", appendFields(nil, header), want)
+	}
 }
 
 func TestStopLetsARequestFinishInTime(t *testing.T) {
@@ -269,10 +339,13 @@ func FuzzRequestHeads(f *testing.F) {
 	f.Add("POST /v1/publish/a HTTP/1.1\r\nHost: a\r\nContent-Length: 012\r\nX:")
 	f.Add("PUT /v1/a HTTP/1.1\r\nHost: a\r\nX: 1\r\n Content-Length: 1")
 	f.Add("PUT /v1/a HTTP/1.1\r\nHost: a\nContent-Length: 1")
+	f.Add("GET /v1/files/a@v1/x=1/B_-.9 HTTP/1.1\r\nHost: a")
+	f.Add("GET /v1/a HTTP/1.1\r\nHost:\r\nHost: a")
 	f.Fuzz(func(t *testing.T, head string) {
 		head, _, _ = strings.Cut(head+endOfHead, endOfHead)
-		got := &http.Request{}
-		if !parseHead(head+"\r\n", got) || !(&Server{prefix: "/v1/"}).suits(got) {
+		r := &request{exchange: newExchange()}
+		got := &r.Request
+		if !r.parseHead(head+"\r\n") || !(&Server{prefix: "/v1/"}).suits(got) {
 			return
 		}
 		in := bufio.NewReader(strings.NewReader(head + endOfHead))

@@ -1,10 +1,14 @@
 package lean
 
 import (
-	"net"
 	"net/http"
+	"net/textproto"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
@@ -12,31 +16,54 @@ import (
 const (
 	// A reply of up to heldBytes leaves in one write.
 	heldBytes = 32 << 10
-	// writePatience is for each write, as the doors have it.
-	writePatience = time.Minute
+	// usualFields are sorted without an allocation.
+	usualFields = 16
 )
 
 // reply is an http.ResponseWriter.
 type reply struct {
-	conn   net.Conn
+	conn   *conn
 	header http.Header
 	// held is nil until the header has been written.
-	held text
+	held []byte
 	// leftBytes are still owed of the Content-Length. Without one it is negative, and the connection's end is the body's.
 	leftBytes int64
 	err       error
 }
 
-type text []byte
-
-func (t *text) Write(more []byte) (int, error) {
-	*t = append(*t, more...)
-	return len(more), nil
+// date is the header line of one second.
+type date struct {
+	unix int64
+	line string
 }
 
-func (t *text) WriteString(more string) (int, error) {
-	*t = append(*t, more...)
-	return len(more), nil
+func (s *Server) dateLine() string {
+	now, last := time.Now(), s.date.Load()
+	if last == nil || last.unix != now.Unix() {
+		last = &date{now.Unix(), "Date: " + now.UTC().Format(http.TimeFormat)}
+		s.date.Store(last)
+	}
+	return last.line
+}
+
+func appendInterim(to []byte, status int) []byte { return append(appendStatus(to, status), "\r\n"...) }
+
+// appendFields writes what Header.Write would, without its pool and its replacer.
+func appendFields(to []byte, header http.Header) []byte {
+	names := make([]string, 0, usualFields)
+	for name := range header {
+		if httpguts.ValidHeaderFieldName(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		for _, value := range header[name] {
+			value = textproto.TrimString(strings.ReplaceAll(strings.ReplaceAll(value, "\r", " "), "\n", " "))
+			to = append(append(append(append(to, name...), ": "...), value...), "\r\n"...)
+		}
+	}
+	return to
 }
 
 func appendStatus(to []byte, status int) []byte {
@@ -51,7 +78,7 @@ func (w *reply) WriteHeader(status int) {
 	case w.held != nil:
 		return
 	case status < http.StatusOK:
-		w.send(append(appendStatus(nil, status), "\r\n"...))
+		w.send(appendInterim(nil, status))
 		return
 	}
 	var err error
@@ -59,9 +86,8 @@ func (w *reply) WriteHeader(status int) {
 		w.leftBytes = -1
 		w.header.Set("Connection", "close")
 	}
-	w.held = appendStatus(recycle.Get(heldBytes)[:0], status)
-	_ = w.header.Write(&w.held)
-	w.held = append(time.Now().UTC().AppendFormat(append(w.held, "Date: "...), http.TimeFormat), endOfHead...)
+	w.held = appendFields(appendStatus(recycle.Get(heldBytes)[:0], status), w.header)
+	w.held = append(append(w.held, w.conn.server.dateLine()...), endOfHead...)
 }
 
 func (w *reply) Write(data []byte) (int, error) {
@@ -84,8 +110,8 @@ func (w *reply) Write(data []byte) (int, error) {
 
 func (w *reply) send(data []byte) {
 	if w.err == nil && len(data) > 0 {
-		_ = w.conn.SetWriteDeadline(time.Now().Add(writePatience)) // If the connection is broken, the write says so.
-		_, w.err = w.conn.Write(data)
+		w.conn.setAnnounces(false)
+		w.err = w.conn.send(data)
 	}
 }
 
@@ -105,5 +131,6 @@ func (w *reply) SetWriteDeadline(deadline time.Time) error {
 	if deadline.IsZero() || time.Until(deadline) > 0 {
 		return nil
 	}
+	defer w.conn.writeBy.Store(0)
 	return w.conn.SetWriteDeadline(deadline)
 }
