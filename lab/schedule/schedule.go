@@ -1,7 +1,7 @@
 // Package schedule decides when each operation of a group is due and which job performs it.
 //
 // Arrivals never depend on how the store answers, and each one is either performed or reported as left over.
-// The operations that wait for a job take no memory: they are the part of a random sequence not yet drawn.
+// A long backlog takes no memory: it is the part of a random sequence not yet drawn.
 package schedule
 
 import (
@@ -32,7 +32,7 @@ type Schedule struct {
 	Start, End time.Time
 	// Grace is how long after End an arrival that was due before it may still be started.
 	Grace time.Duration
-	// Perform is called on the job's own goroutine, for one arrival at a time.
+	// Perform is called for one arrival of each job at a time.
 	Perform func(job int, a Arrival)
 	// LeftOver is called for each arrival that no job took in time.
 	LeftOver func(a Arrival)
@@ -40,29 +40,15 @@ type Schedule struct {
 
 // Run returns once every operation that was started has ended.
 func (s *Schedule) Run(ctx context.Context) {
-	var jobs sync.WaitGroup
-	defer jobs.Wait()
-	if s.Rate == 0 {
-		for job := range s.Jobs {
-			jobs.Go(func() { s.loop(ctx, job) })
-		}
+	if s.Rate > 0 {
+		s.dispatch(ctx)
 		return
 	}
-	idle := newIdleJobs(s.Jobs)
-	inboxes := make([]chan Arrival, s.Jobs)
-	for job := range inboxes {
-		inboxes[job] = make(chan Arrival, 1)
-		jobs.Go(func() {
-			for a := range inboxes[job] {
-				s.Perform(job, a)
-				idle.put(job)
-			}
-		})
+	var jobs sync.WaitGroup
+	for job := range s.Jobs {
+		jobs.Go(func() { s.loop(ctx, job) })
 	}
-	s.dispatch(ctx, idle, inboxes)
-	for _, inbox := range inboxes {
-		close(inbox)
-	}
+	jobs.Wait()
 }
 
 func (s *Schedule) loop(ctx context.Context, job int) {
@@ -72,9 +58,11 @@ func (s *Schedule) loop(ctx context.Context, job int) {
 	}
 }
 
-func (s *Schedule) dispatch(ctx context.Context, idle *idleJobs, inboxes []chan Arrival) {
+func (s *Schedule) dispatch(ctx context.Context) {
 	open, cancel := context.WithDeadline(ctx, s.End.Add(s.Grace))
 	defer cancel()
+	jobs := newCrew(open, s)
+	defer jobs.finish()
 	random := rand.New(rand.NewPCG(s.Seed, 0))
 	process := poisson{rate: s.Rate, burst: s.Burst}
 	endS := s.End.Sub(s.Start).Seconds()
@@ -90,11 +78,7 @@ func (s *Schedule) dispatch(ctx context.Context, idle *idleJobs, inboxes []chan 
 				return
 			}
 		}
-		if job, ok := idle.take(open, int(a.Point*float64(s.Jobs))); ok {
-			inboxes[job] <- a
-		} else {
-			s.LeftOver(a)
-		}
+		jobs.offer(a)
 	}
 }
 
@@ -130,49 +114,4 @@ func (p *poisson) advance(arrivals, endS float64) bool {
 		}
 	}
 	return false
-}
-
-// idleJobs is the set of jobs that have nothing to do.
-type idleJobs struct {
-	// tokens holds one for each idle job, so that take can wait.
-	tokens chan struct{}
-	mu     sync.Mutex
-	busy   []bool
-}
-
-func newIdleJobs(jobs int) *idleJobs {
-	s := &idleJobs{tokens: make(chan struct{}, jobs), busy: make([]bool, jobs)}
-	for range jobs {
-		s.tokens <- struct{}{}
-	}
-	return s
-}
-
-func (s *idleJobs) put(job int) {
-	s.mu.Lock()
-	s.busy[job] = false
-	s.mu.Unlock()
-	s.tokens <- struct{}{}
-}
-
-// take waits for an idle job until ctx ends, and returns the one nearest to `near`.
-func (s *idleJobs) take(ctx context.Context, near int) (job int, ok bool) {
-	if ctx.Err() != nil {
-		return 0, false
-	}
-	select {
-	case <-s.tokens:
-	case <-ctx.Done():
-		return 0, false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for distance := 0; ; distance++ {
-		for _, job := range [2]int{near - distance, near + distance} {
-			if job >= 0 && job < len(s.busy) && !s.busy[job] {
-				s.busy[job] = true
-				return job, true
-			}
-		}
-	}
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -118,5 +119,15 @@ func TestAClosedLoopKeepsEveryJobBusy(t *testing.T) {
 	events, _ := play(t, Schedule{Jobs: 3}, time.Second, after(10*time.Millisecond))
 	if len(events) != 300 || slices.ContainsFunc(events, func(e event) bool { return e.started != e.due || int(e.point*3) != e.job }) {
 		t.Fatalf("got %d operations, want 300 that each start when due, at their job's own place", len(events))
+	}
+}
+
+func TestBehindABacklogJobsStillKeepToTheirPlaceAndEveryPlaceIsServedAlike(t *testing.T) {
+	answer := func(now time.Duration) time.Duration { return now + 20*time.Millisecond + rand.N(160*time.Millisecond) }
+	events, _ := play(t, Schedule{Jobs: 200, Rate: 6000}, 10*time.Second, answer)
+	near(t, "operations, with no job ever idle", float64(len(events)), 20_200, 0.02)
+	near(t, "operations in the first tenth", count(events, func(e event) bool { return e.point < 0.1 }), 2020, 0.1)
+	if far := count(events, func(e event) bool { return math.Abs(float64(e.job)-e.point*200) > 20 }); far > 0.02*float64(len(events)) {
+		t.Errorf("%v of %d arrivals went to a far job", far, len(events))
 	}
 }
