@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -61,7 +60,7 @@ func (n *Namespace) Begin(writes []Write, condition string) (*Commit, *target.Co
 	for i := range writes {
 		w := &writes[i]
 		p := n.place(w.Key.Slot)
-		n.openAt[w.Key.Slot] = append(n.openAt[w.Key.Slot], openWrite{c, w})
+		n.places.open(p, openWrite{c, w})
 		if w.Key.Serial == 0 {
 			w.ifVersion = p.learned
 		}
@@ -189,10 +188,7 @@ func (n *Namespace) apply(c *Commit, version uint64) {
 func (n *Namespace) close(c *Commit) {
 	n.open--
 	for _, w := range c.writes {
-		slot := w.Key.Slot
-		if n.openAt[slot] = slices.DeleteFunc(n.openAt[slot], func(o openWrite) bool { return o.commit == c }); len(n.openAt[slot]) == 0 {
-			delete(n.openAt, slot)
-		}
+		n.places.close(n.known(w.Key.Slot), c)
 	}
 }
 

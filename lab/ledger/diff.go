@@ -81,7 +81,7 @@ func (n *Namespace) mayHaveChanged(key workload.Key, diff *target.Diff) bool {
 	if upTo(writes, diff.From) < upTo(writes, diff.To) {
 		return true
 	}
-	return p != nil && (diff.From < p.forgottenBelow || slices.ContainsFunc(n.openAt[key.Slot], func(o openWrite) bool { return o.Key == key }))
+	return p != nil && (diff.From < p.forgottenBelow || slices.ContainsFunc(n.openAt(key.Slot), func(o openWrite) bool { return o.Key == key }))
 }
 
 // checkLeftOut judges the paths that a version changed and the diff does not have. No two writes to a path bear

@@ -27,6 +27,8 @@ type place struct {
 	learned, learnedAt uint64
 	// A read at version seenAt found the write of seenVersion, so none may turn out to lie between the two.
 	seenVersion, seenAt uint64
+	// open is where its writes in flight or in doubt are listed, counting from 1.
+	open uint32
 }
 
 // write is a change to one path that is known to have been applied.
@@ -96,29 +98,6 @@ func (n *Namespace) initial(slot uint32) write {
 		w.version = n.batches[n.batchesUpTo(slot)-1].version
 	}
 	return w
-}
-
-// known returns a slot's place, or nil if nothing was ever sent there.
-func (n *Namespace) known(slot uint32) *place {
-	if l, ok := n.placeOf[slot]; ok {
-		return &n.places.items(l)[0]
-	}
-	return nil
-}
-
-func (n *Namespace) place(slot uint32) *place {
-	if p := n.known(slot); p != nil {
-		return p
-	}
-	var p place
-	first := n.first(slot)
-	if n.writes.insert(&p.writes, 0, first); !first.deleted {
-		p.learned = first.version
-	}
-	var l list
-	n.places.insert(&l, 0, p)
-	n.placeOf[slot] = l
-	return &n.places.items(l)[0]
 }
 
 func find(beside []newPath, serial uint32) (int, bool) {
@@ -242,7 +221,7 @@ func (n *Namespace) matches(key workload.Key, w write, s sighting) bool {
 // openExplains reports whether a write in flight or in doubt, applied within the window, would explain the sighting.
 // A file's label proves which one it was. Then all of that commit has been applied, and is expected from here on.
 func (n *Namespace) openExplains(key workload.Key, s sighting, applied window) bool {
-	for _, o := range n.openAt[key.Slot] {
+	for _, o := range n.openAt(key.Slot) {
 		w := o.commit.write(o.Write, 0)
 		tooOld := s.version != 0 && (s.version <= applied.from || s.version <= w.began)
 		if o.Key != key || w.began >= applied.to || tooOld {
@@ -292,7 +271,7 @@ func (n *Namespace) checkCondition(key workload.Key, before, w write) {
 		return
 	case w.ifVersion != 0 && before.version <= w.ifVersion:
 		return
-	case w.ifVersion == 0 && (before.deleted || slices.ContainsFunc(n.openAt[key.Slot], func(o openWrite) bool { return o.Delete })):
+	case w.ifVersion == 0 && (before.deleted || slices.ContainsFunc(n.openAt(key.Slot), func(o openWrite) bool { return o.Delete })):
 		return
 	}
 	n.Wrongf("version %d wrote %s on the condition that it was at version %d, but version %d had changed it",

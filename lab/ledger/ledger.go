@@ -1,7 +1,7 @@
 // Package ledger remembers what a generator has written and been told, and judges every answer against that.
 //
 // It raises no false alarm: an answer is wrong only if no order of the writes that were acknowledged, are in
-// flight or were left in doubt explains it. It keeps nothing for a preloaded path until that is written again.
+// flight or were left in doubt explains it. It keeps four bytes for a preloaded path until that is written again.
 //
 // Each path is written by one generator alone, which therefore knows its whole history. Of another generator's
 // path it can still check the bytes, that they belong to that path, and the version that was read.
@@ -74,13 +74,10 @@ type Namespace struct {
 	floor uint64
 	// head is the newest version learned from a commit or a conflict, which is what a condition names.
 	head uint64
-	// placeOf finds a slot among the places, whose lists lie in the other two slabs.
-	placeOf  map[uint32]list
-	places   slab[place]
+	// The lists of the places lie in the two slabs.
+	places   places
 	writes   slab[write]
 	newPaths slab[newPath]
-	// openAt holds the writes in flight or in doubt, by slot.
-	openAt map[uint32][]openWrite
 	// open counts the commits in flight or in doubt.
 	open uint64
 	// made holds the versions that commits have made, and won those that a winning condition on the head named.
@@ -114,7 +111,7 @@ func New(config Config) *Ledger {
 	for i := range config.Workload.Namespaces {
 		l.Namespaces = append(l.Namespaces, &Namespace{
 			Name: fmt.Sprintf("%s-%d", config.Run, i), ledger: l, number: uint64(i),
-			placeOf: map[uint32]list{}, openAt: map[uint32][]openWrite{}, made: versionSet{}, won: versionSet{},
+			made: versionSet{}, won: versionSet{},
 		})
 	}
 	return l

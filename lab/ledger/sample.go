@@ -31,13 +31,17 @@ func (l *Ledger) Sample(limit int, random *rand.Rand) (sample []Path, of int64) 
 func (n *Namespace) offer(touched, untouched *reservoir) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for slot := range n.placeOf {
+	config := &n.ledger.config
+	for i, number := range n.places.numbers {
+		if number == 0 {
+			continue
+		}
+		slot := n.ledger.Tree.Slot(i*config.Parts + config.Part)
 		touched.offer(Path{n, workload.Key{Slot: slot}})
 		for _, beside := range n.newPaths.items(n.known(slot).beside) {
 			touched.offer(Path{n, workload.Key{Slot: slot, Serial: beside.serial}})
 		}
 	}
-	config := &n.ledger.config
 	for index := config.Part; index < config.Workload.Preload.FilesPerNamespace; index += config.Parts {
 		if slot := n.ledger.Tree.Slot(index); n.known(slot) == nil {
 			untouched.offer(Path{n, workload.Key{Slot: slot}})

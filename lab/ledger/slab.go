@@ -20,7 +20,7 @@ func (s *slab[Item]) items(l list) []Item {
 // insert moves a list that is full to twice the room. What it leaves is not used again.
 func (s *slab[Item]) insert(l *list, at int, item Item) {
 	if l.length == l.room {
-		room := max(2*l.room, 1)
+		room := max(2*l.room, 2)
 		if last := len(s.chunks) - 1; last < 0 || cap(s.chunks[last])-len(s.chunks[last]) < int(room) {
 			s.chunks = append(s.chunks, make([]Item, 0, max(room, chunkItems)))
 		}
