@@ -139,23 +139,33 @@ func (c *Change) check() error {
 	return checkPath(c.path)
 }
 
-func (c *Change) encode() *varvepb.Change {
-	change := &varvepb.Change{Path: c.path, Recursive: c.recursive, IfVersion: c.ifVersion, IfSeen: c.ifSeen}
+// encodedChange has room for a put, so that one can be encoded without an allocation.
+type encodedChange struct {
+	change varvepb.Change
+	op     varvepb.Change_Put
+	put    varvepb.Put
+	size   uint64
+}
+
+func (c *Change) encode() *varvepb.Change { return c.encodeIn(new(encodedChange)) }
+
+func (c *Change) encodeIn(e *encodedChange) *varvepb.Change {
+	e.change = varvepb.Change{Path: c.path, Recursive: c.recursive, IfVersion: c.ifVersion, IfSeen: c.ifSeen}
 	switch c.op {
 	case opPut:
-		put := &varvepb.Put{ContentType: c.contentType, Metadata: c.metadata, S3Headers: c.s3Headers}
+		e.put = varvepb.Put{ContentType: c.contentType, Metadata: c.metadata, S3Headers: c.s3Headers}
 		if c.source.size >= 0 {
-			put.Size = new(uint64(c.source.size))
+			e.put.Size, e.size = &e.size, uint64(c.source.size)
 		}
-		change.Op = &varvepb.Change_Put{Put: put}
+		e.change.Op, e.op.Put = &e.op, &e.put
 	case opDelete:
-		change.Op = &varvepb.Change_Delete{Delete: &varvepb.Delete{MissingOk: c.missingOK}}
+		e.change.Op = &varvepb.Change_Delete{Delete: &varvepb.Delete{MissingOk: c.missingOK}}
 	case opCopy, opMove:
-		change.Op = &varvepb.Change_Copy{Copy: &varvepb.Copy{
+		e.change.Op = &varvepb.Change_Copy{Copy: &varvepb.Copy{
 			From: c.from, FromRef: c.fromRef, Move: c.op == opMove, MissingOk: c.missingOK,
 		}}
 	case opRestore:
-		change.Op = &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: c.fromRef}}
+		e.change.Op = &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: c.fromRef}}
 	}
-	return change
+	return &e.change
 }

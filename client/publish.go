@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -159,7 +158,7 @@ func (c *Client) publishSmall(ctx context.Context, to Address, changes []byte, o
 	}
 	w := write{client: c, namespace: to.Namespace, advice: options.advice(to), brief: len(changes) <= briefBytes}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
-		return c.post(ctx, gateway, path, appendPart(changes, commitPart(options.encode(id))), out)
+		return c.post(ctx, gateway, path, appendCommitPart(changes, options.encode(id)), out)
 	}
 	return w.run(ctx)
 }
@@ -215,19 +214,19 @@ func (c *Change) encodedBytes() int64 {
 func appendChanges(body []byte, changes []Change) ([]byte, error) {
 	for i := range changes {
 		change := &changes[i]
-		body = appendPart(body, changePart(change))
+		body = appendChangePart(body, change)
 		if change.op != opPut {
 			continue
 		}
 		if change.source.size > 0 {
-			body = appendPart(body, dataPart(change.source.size))
+			body = appendDataPart(body, change.source.size)
 		}
 		start := len(body)
 		var err error
 		if body, err = appendSource(body, change.source); err != nil {
 			return nil, sourceError(change.path, err)
 		}
-		body = appendPart(body, endPart(updateCRC(0, body[start:])))
+		body = appendEndPart(body, updateCRC(0, body[start:]))
 	}
 	return body, nil
 }
@@ -282,28 +281,4 @@ func sourceError(path string, err error) *Error {
 
 func updateCRC(crc uint32, data []byte) uint32 {
 	return crc32.Update(crc, crc32.MakeTable(crc32.Castagnoli), data)
-}
-
-func changePart(change *Change) *varvepb.PublishPart {
-	return &varvepb.PublishPart{Part: &varvepb.PublishPart_Change{Change: change.encode()}}
-}
-
-func dataPart(size int64) *varvepb.PublishPart {
-	return &varvepb.PublishPart{Part: &varvepb.PublishPart_DataBytes{DataBytes: uint64(size)}}
-}
-
-func endPart(crc uint32) *varvepb.PublishPart {
-	return &varvepb.PublishPart{Part: &varvepb.PublishPart_EndCrc32C{EndCrc32C: crc}}
-}
-
-func commitPart(options *varvepb.CommitOptions) *varvepb.PublishPart {
-	return &varvepb.PublishPart{Part: &varvepb.PublishPart_Commit{Commit: options}}
-}
-
-func appendPart(body []byte, part *varvepb.PublishPart) []byte {
-	size := part.SizeVT()
-	body = slices.Grow(binary.AppendUvarint(body, uint64(size)), size)
-	end := len(body) + size
-	_, _ = part.MarshalToSizedBufferVT(body[len(body):end]) // It cannot fail in a buffer of the right size.
-	return body[:end]
 }

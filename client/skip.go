@@ -179,7 +179,7 @@ func (b *uploadBody) writeSparse(change *Change, blocks []Block) error {
 			return err
 		}
 	}
-	return b.writePart(endPart(crc))
+	return b.write(appendEndPart(b.out.AvailableBuffer(), crc))
 }
 
 // useSource runs something that waits for a change's source.
@@ -195,8 +195,7 @@ func (b *uploadBody) useSource(change *Change, use func() error) error {
 }
 
 func (b *uploadBody) skipBlock(change *Change, r io.Reader, block Block) error {
-	known := &varvepb.Block{Sha256: block.SHA256, Size: uint64(block.Size)}
-	if err := b.writePart(&varvepb.PublishPart{Part: &varvepb.PublishPart_Known{Known: known}}); err != nil || r == nil {
+	if err := b.write(appendKnownPart(b.out.AvailableBuffer(), block)); err != nil || r == nil {
 		return err
 	}
 	if seeker, ok := r.(io.Seeker); ok {
@@ -216,7 +215,7 @@ func (b *uploadBody) skipBlock(change *Change, r io.Reader, block Block) error {
 }
 
 func (b *uploadBody) sendBlock(change *Change, r io.Reader, size int64, crc *uint32) error {
-	err := b.writePart(dataPart(size))
+	err := b.write(appendDataPart(b.out.AvailableBuffer(), size))
 	for ; size > 0 && err == nil; size -= chunkBytes {
 		chunk := b.chunk[:min(size, chunkBytes)]
 		err = b.useSource(change, func() error {

@@ -104,7 +104,7 @@ func (b *uploadBody) writeAll() error {
 		return io.ErrClosedPipe
 	}
 	b.sent.id = options.RequestId
-	n, err := b.into.Write(appendPart(nil, commitPart(options)))
+	n, err := b.into.Write(appendCommitPart(nil, options))
 	if n == 0 {
 		b.sent.id = nil
 	}
@@ -134,7 +134,7 @@ func (b *uploadBody) awaitSource(source Source, read func()) bool {
 	timer = time.AfterFunc(keepAliveInterval, func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if waiting && b.writePart(dataPart(0)) == nil && b.out.Flush() == nil {
+		if waiting && b.write(appendDataPart(b.out.AvailableBuffer(), 0)) == nil && b.out.Flush() == nil {
 			timer.Reset(keepAliveInterval)
 		}
 	})
@@ -144,20 +144,20 @@ func (b *uploadBody) awaitSource(source Source, read func()) bool {
 	return on
 }
 
-func (b *uploadBody) writePart(part *varvepb.PublishPart) error {
-	_, err := b.out.Write(appendPart(b.out.AvailableBuffer(), part))
+func (b *uploadBody) write(part []byte) error {
+	_, err := b.out.Write(part)
 	return err
 }
 
 func (b *uploadBody) writeChange(change *Change, known []Block) error {
-	if err := b.writePart(changePart(change)); err != nil || change.op != opPut {
+	if err := b.write(appendChangePart(b.out.AvailableBuffer(), change)); err != nil || change.op != opPut {
 		return err
 	}
 	if known != nil {
 		return b.writeSparse(change, known)
 	}
 	if change.source.size > 0 {
-		if err := b.writePart(dataPart(change.source.size)); err != nil {
+		if err := b.write(appendDataPart(b.out.AvailableBuffer(), change.source.size)); err != nil {
 			return err
 		}
 	}
@@ -172,7 +172,7 @@ func (b *uploadBody) writeChange(change *Change, known []Block) error {
 			return err
 		}
 	}
-	return b.writePart(endPart(crc))
+	return b.write(appendEndPart(b.out.AvailableBuffer(), crc))
 }
 
 func (b *uploadBody) writeData(data []byte, crc *uint32) error {
@@ -225,7 +225,7 @@ func (b *uploadBody) copySource(change *Change, r io.Reader, crc *uint32) error 
 		case source.size >= 0 && (total > source.size || ended && total < source.size):
 			return b.failSource(change, errSizeChanged())
 		case source.size < 0 && n > 0:
-			if err := b.writePart(dataPart(int64(n))); err != nil {
+			if err := b.write(appendDataPart(b.out.AvailableBuffer(), int64(n))); err != nil {
 				return err
 			}
 		}

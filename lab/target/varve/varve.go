@@ -3,7 +3,6 @@ package varve
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -84,39 +83,20 @@ func (c *conn) Warm(ctx context.Context, namespace string) (err error) {
 
 func (c *conn) Commit(ctx context.Context, commit *target.Commit) (target.Outcome, error) {
 	options := client.PublishOptions{Key: commit.Key, IfHead: commit.IfHead, Protection: commit.Protection}
-	outcome, err := c.client.Publish(ctx, commit.Namespace, changesOf(commit), options)
+	t := translations.Get().(*translation)
+	outcome, err := c.client.Publish(ctx, commit.Namespace, t.changesOf(commit), options)
+	if err == nil { // An upload that has failed may still be reading.
+		translations.Put(t)
+	}
 	return target.Outcome{Version: outcome.Version, Replayed: outcome.Replayed}, err
 }
 
 func (c *conn) Abandon(ctx context.Context, commit *target.Commit) error {
 	transaction, err := c.client.Begin(ctx, commit.Namespace, client.BeginOptions{TTL: commit.TTL})
 	if err == nil {
-		_, err = transaction.Publish(ctx, changesOf(commit), client.PublishOptions{Protection: commit.Protection})
+		_, err = transaction.Publish(ctx, new(translation).changesOf(commit), client.PublishOptions{Protection: commit.Protection})
 	}
 	return err
-}
-
-func changesOf(commit *target.Commit) []client.Change {
-	changes := make([]client.Change, len(commit.Changes))
-	for i := range commit.Changes {
-		changes[i] = translate(&commit.Changes[i])
-	}
-	return changes
-}
-
-func translate(change *target.Change) client.Change {
-	switch {
-	case change.Delete:
-		return client.Delete(change.Path).MissingOK()
-	case change.From != "":
-		return client.Copy(change.From, change.Path).MissingOK()
-	}
-	source := client.Opener(change.Size, func() (io.ReadCloser, error) { return io.NopCloser(change.Open()), nil })
-	put := client.Put(change.Path, source).WithMetadata(map[string]string{labelKey: change.Label})
-	if change.IfVersion != nil {
-		return put.IfVersion(*change.IfVersion)
-	}
-	return put
 }
 
 func address(namespace string, at target.Ref, path string) client.Address {
