@@ -53,8 +53,10 @@ func (o *operation) readOne(ctx context.Context, view ledger.View, slot uint32) 
 		read.Offset = o.random.Int64N(max(size-read.Length, 0) + 1)
 		read.Large = read.Large && read.Length >= largeFileBytes
 	}
-	ctx, cancel := context.WithTimeout(ctx, o.timeout(o.largestFile))
-	defer cancel()
+	l := o.limiters.Get().(*limiter)
+	defer o.limiters.Put(l)
+	defer l.end()
+	ctx = l.begin(ctx, o.timeout(o.largestFile))
 	for {
 		bytes, err := o.check(ctx, o.conn, view, ledger.Path{Namespace: n, Key: workload.Key{Slot: slot}}, read)
 		switch {

@@ -22,7 +22,8 @@ import (
 // trial is one timed part, at one load.
 type trial struct {
 	*run
-	groups []*group
+	groups   []*group
+	limiters sync.Pool // of *limiter
 
 	mu       sync.Mutex
 	failures map[[2]string]string
@@ -32,6 +33,7 @@ type trial struct {
 func (r *run) trial(ctx context.Context, load float64, duration time.Duration) (*report.Report, error) {
 	r.trials++
 	t := &trial{run: r, failures: map[[2]string]string{}}
+	t.limiters.New = func() any { return new(limiter) }
 	scaled := r.workload.WithLoad(load)
 	for i := range scaled.Groups {
 		t.groups = append(t.groups, t.newGroup(i, &scaled.Groups[i]))
@@ -60,6 +62,8 @@ func (r *run) trial(ctx context.Context, load float64, duration time.Duration) (
 
 func (t *trial) measure(ctx context.Context, result *report.Report, duration time.Duration) error {
 	defer t.disconnect()
+	ctx, endLimiters := context.WithCancel(ctx)
+	defer endLimiters()
 	// Connections that waited for a part that is still reading back would go cold.
 	if err := t.meeting.wait(ctx); err != nil {
 		return err

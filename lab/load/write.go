@@ -115,9 +115,10 @@ func (o *operation) commit(ctx context.Context, commit *ledger.Commit, request *
 }
 
 func (o *operation) send(ctx context.Context, request *target.Commit) (target.Outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, o.timeout(request.Bytes()))
-	defer cancel()
-	return o.conn.Commit(ctx, request)
+	l := o.limiters.Get().(*limiter)
+	defer o.limiters.Put(l)
+	defer l.end()
+	return o.conn.Commit(l.begin(ctx, o.timeout(request.Bytes())), request)
 }
 
 // resend repeats an acknowledged publish, as a job would that had lost the answer. It is one more operation, due at once.
