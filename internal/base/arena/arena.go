@@ -45,6 +45,7 @@ type Arena struct {
 	schemes  Slab[varvepb.Scheme]
 	shards   Lists[blockpb.Shard]
 	blocks   Lists[blockpb.Block]
+	parts    parts
 
 	chunk []byte
 	into  into
@@ -70,6 +71,7 @@ func (a *Arena) Reset() {
 	a.schemes.Reset()
 	a.shards.Reset()
 	a.blocks.Reset()
+	a.parts.reset()
 	a.into = into{}
 }
 
@@ -83,6 +85,8 @@ func (a *Arena) Unmarshal(m Message, data []byte) error {
 		return entry(m, a.keep(data))
 	case *pb.Command:
 		return a.command(m, a.keep(data))
+	case *varvepb.PublishPart:
+		return a.part(m, a.keep(data))
 	case *pb.File:
 		return a.file(m, a.keep(data))
 	case *pb.History:

@@ -46,6 +46,9 @@ func FuzzAnArenaDecodesAsTheGeneratedCodeDoes(f *testing.F) {
 	}
 	samples := []proto.Message{
 		sampleBatch(),
+		&varvepb.PublishPart{Part: &varvepb.PublishPart_Change{Change: sampleBatch().GetBatch().Commands[0].GetCommit().Changes[0].Change}},
+		&varvepb.PublishPart{Part: &varvepb.PublishPart_DataBytes{DataBytes: 2048}},
+		&varvepb.PublishPart{Part: &varvepb.PublishPart_Commit{Commit: &varvepb.CommitOptions{RequestId: sampleBatch().GetBatch().Commands[0].Request}}},
 		&pb.Command{Op: &pb.Command_Swap{Swap: &pb.Swap{Packs: []*blockpb.Pack{samplePack()}, From: []*blockpb.PackId{{Lease: 1}}}}},
 		&pb.Entry{Format: 1, Command: []byte("c"), Clock: 1 << 63, Halvings: 1},
 		&pb.File{Birth: 1, Size: 2, Blocks: sampleBlocks(), ContentType: "t", Metadata: []string{"a", "b"}, UnixMs: -3, Created: 4},

@@ -108,7 +108,7 @@ func (a *Arena) commit(m *pb.Commit, data []byte) error {
 		case 2<<3 | counted:
 			f.err = a.pack(a.packs.Add(&m.Packs), f.bytes)
 		case 7<<3 | counted:
-			f.err = options(ensure(&a.options, &m.Options), f.bytes)
+			f.err = a.commitOptions(ensure(&a.options, &m.Options), f.bytes)
 		default:
 			f.err = m.UnmarshalVT(f.whole)
 		}
@@ -116,10 +116,12 @@ func (a *Arena) commit(m *pb.Commit, data []byte) error {
 	return f.err
 }
 
-func options(m *varvepb.CommitOptions, data []byte) error {
+func (a *Arena) commitOptions(m *varvepb.CommitOptions, data []byte) error {
 	f := fields{rest: data}
 	for f.next() {
 		switch f.tag {
+		case 1<<3 | counted:
+			f.err = request(ensure(&a.requests, &m.RequestId), f.bytes)
 		case 2<<3 | counted:
 			m.Message = f.text()
 		case 3<<3 | counted:

@@ -6,7 +6,9 @@ package access
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/base64"
 	"net/http"
 	"slices"
 	"strings"
@@ -35,6 +37,9 @@ const (
 	Admin = varvepb.Right_ADMIN
 )
 
+// An Authorization header of up to usualHeaderBytes is hashed without an allocation.
+const usualHeaderBytes = 128
+
 // RootGroup is the root group, as route.Client reaches it.
 type RootGroup interface {
 	Root(context.Context, *clusterpb.Command) (*clusterpb.Result, error)
@@ -49,6 +54,10 @@ type Guard struct {
 	news      news
 	// secrets has those of the map's keys that have been used, by access key.
 	secrets sync.Map
+	// proved has the access key of each Authorization header that has shown the secret of one in the map. That is all that is
+	// remembered: whether the key still holds is looked up for each request. It goes by the header's SHA-256, so that the time
+	// which a look takes says nothing of a secret.
+	proved sync.Map
 }
 
 // New returns a guard. Without an authority it is open.
@@ -94,9 +103,18 @@ func (g *Guard) Basic(r *http.Request) (Caller, error) {
 	if g.Open() || len(r.Header["Authorization"]) == 0 {
 		return g.Caller(r.Context(), cluster.Anonymous)
 	}
+	header := r.Header["Authorization"][0]
+	sum := sha256.Sum256(append(make([]byte, 0, usualHeaderBytes), header...))
+	if accessKey, found := g.proved.Load(sum); found {
+		return g.Caller(r.Context(), accessKey.(string))
+	}
 	accessKey, secret, ok := r.BasicAuth()
 	if !ok || accessKey == cluster.Anonymous || subtle.ConstantTimeCompare([]byte(secret), []byte(g.Secret(accessKey))) != 1 {
 		return Caller{}, errs.New(errs.Denied, "the access key and its secret are not of this cluster, or do not go together")
+	}
+	// Only the usual spelling is kept, so that there is one for each key.
+	if key := keyIn(g.maps.Map(), accessKey); key != nil && header == "Basic "+base64.StdEncoding.EncodeToString([]byte(accessKey+":"+secret)) {
+		g.proved.Store(sum, key.AccessKey)
 	}
 	return g.Caller(r.Context(), accessKey)
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
@@ -44,24 +45,23 @@ type door struct {
 	methods     map[string]endpoint
 	commitBytes *admission.Shares
 	replies     *patient.Replies
-	readers     sync.Pool // of *bufio.Reader
+	bodies      sync.Pool // of *parts
+	arenas      sync.Pool // of *arena.Arena
 }
 
 // New returns the handler of everything under /v1/ except Init, which a node answers before it has a gateway.
 func New(g *gateway.Gateway, f *admin.Fleet, guard *access.Guard, log *slog.Logger) http.Handler {
 	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld), replies: patient.NewReplies()}
 	d.methods = d.listMethods(f)
-	d.readers.New = func() any { return bufio.NewReaderSize(nil, readBufferBytes) }
+	d.bodies.New = func() any { return &parts{Reader: bufio.NewReaderSize(nil, readBufferBytes), arenas: &d.arenas} }
+	d.arenas.New = func() any { return new(arena.Arena) }
 	return d
 }
 
 // ServeHTTP routes by hand, since a ServeMux would redirect "a/../b" to another file instead of refusing it.
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	route, rest, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/v1/"), "/")
-	caller, err := d.guard.Basic(r)
-	if err == nil {
-		r, err = withSame(r)
-	}
+	caller, err := d.identify(r)
 	switch {
 	case err != nil:
 	case route == "files" && (r.Method == http.MethodGet || r.Method == http.MethodHead):
@@ -78,6 +78,19 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		WriteError(w, r, err)
 	}
+}
+
+// identify finds a request's caller, and puts that in its context. It changes the request, since a copy would be a large allocation.
+func (d *door) identify(r *http.Request) (access.Caller, error) {
+	caller, err := d.guard.Basic(r)
+	if err != nil {
+		return caller, err
+	}
+	ctx, err := withCaller(r, caller)
+	if err == nil {
+		*r = *r.WithContext(ctx)
+	}
+	return caller, err
 }
 
 // message is a pointer to a generated type.
@@ -109,7 +122,8 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 		if err := readRequest(w, r, request, maxBytes); err != nil {
 			return err
 		}
-		permit := func() error { return allowed(r.Context(), caller, request) }
+		ctx := r.Context()
+		permit := func() error { return allowed(ctx, caller, request) }
 		if err := permit(); err != nil {
 			return err
 		}
@@ -119,12 +133,12 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 		case *varvepb.GetNamespaceRequest:
 			d.nameGateways(w, request.Name)
 		}
-		response, err := serve(access.While(caller.Context(r.Context()), permit), request)
+		response, err := serve(access.While(ctx, permit), request)
 		if err != nil {
 			return err
 		}
 		if namesFound(request) {
-			nameFound(r.Context(), w)
+			nameFound(ctx, w)
 		}
 		if tellsOfChange(response) {
 			writeMessage(w, wantsBinary(r), http.StatusOK, response)
@@ -186,6 +200,9 @@ func (d *door) admitCommit(next endpoint) endpoint {
 	return func(_ *door, w http.ResponseWriter, r *http.Request, caller access.Caller) error {
 		if err := caller.MayWriteSomewhere(r.Context()); err != nil {
 			return err
+		}
+		if patient.InMemory(r.Body) {
+			return next(d, w, r, caller) // It is small, and bounded by its connection.
 		}
 		body, watched := patient.Body(w, r), *r
 		counted := patient.Count(body, d.commitBytes, caller.Name())
@@ -261,7 +278,14 @@ func encode(binary bool, m proto.Message) (contentType string, body []byte) {
 }
 
 func beginMessage(w http.ResponseWriter, status int, contentType string, body []byte) {
-	w.Header().Set("Content-Type", contentType)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	setHeaders(w.Header(), "Content-Type", contentType, "Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
+}
+
+// setHeaders takes canonical names, each followed by its value, and allocates once for all.
+func setHeaders(h http.Header, pairs ...string) {
+	values := make([]string, len(pairs)/2)
+	for i := range values {
+		values[i], h[pairs[2*i]] = pairs[2*i+1], values[i:i+1:i+1]
+	}
 }

@@ -39,7 +39,7 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if _, _, err := readQuery(r); err != nil {
 		return err
 	}
-	download, partial, err := d.openFile(r, caller, read.Address{Namespace: namespace, Ref: ref, Path: path})
+	download, partial, err := d.openFile(r, allowed, read.Address{Namespace: namespace, Ref: ref, Path: path})
 	if err != nil {
 		return err
 	}
@@ -75,11 +75,11 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 }
 
 // openFile opens the range that is asked for, or the whole file if that is not the one which If-Range names. A date names none.
-func (d *door) openFile(r *http.Request, caller access.Caller, a read.Address) (download *read.Download, partial bool, err error) {
+func (d *door) openFile(r *http.Request, allowed func() error, a read.Address) (download *read.Download, partial bool, err error) {
 	if err := checkReadHeaders(r); err != nil {
 		return nil, false, err
 	}
-	ctx := access.While(caller.Context(r.Context()), func() error { return caller.MayRead(r.Context(), a.Namespace, a.Ref) })
+	ctx := access.While(r.Context(), allowed)
 	asked, open := r.Header.Get("Range"), d.gateway.Reads.Open
 	if r.Method == http.MethodHead {
 		open = d.gateway.Reads.Peek
@@ -123,8 +123,7 @@ func (f *fileReply) start() {
 	}
 	f.started = true
 	d, h := f.download, f.w.Header()
-	h.Set("Content-Type", cmp.Or(d.File.ContentType, "application/octet-stream"))
-	h.Set("Content-Length", strconv.FormatUint(d.Length, 10))
+	setHeaders(h, "Content-Type", cmp.Or(d.File.ContentType, "application/octet-stream"), "Content-Length", strconv.FormatUint(d.Length, 10))
 	describeFile(h, d)
 	if !f.partial {
 		f.w.WriteHeader(http.StatusOK)
@@ -135,13 +134,15 @@ func (f *fileReply) start() {
 }
 
 func describeFile(h http.Header, d *read.Download) {
-	h.Set("Accept-Ranges", "bytes")
-	h.Set("Last-Modified", time.UnixMilli(d.File.ModifiedUnixMs).UTC().Format(http.TimeFormat))
-	h.Set("Etag", `"`+d.File.Etag+`"`)
-	// Whatever type a file claims, a browser must not run it.
-	h.Set("Content-Security-Policy", "sandbox")
-	h.Set(varvepb.HeaderAt, strconv.FormatUint(d.At, 10))
-	h.Set(varvepb.HeaderVersion, strconv.FormatUint(d.File.Version, 10))
+	setHeaders(h,
+		"Accept-Ranges", "bytes",
+		"Last-Modified", time.UnixMilli(d.File.ModifiedUnixMs).UTC().Format(http.TimeFormat),
+		"Etag", `"`+d.File.Etag+`"`,
+		// Whatever type a file claims, a browser must not run it.
+		"Content-Security-Policy", "sandbox",
+		varvepb.HeaderAt, strconv.FormatUint(d.At, 10),
+		varvepb.HeaderVersion, strconv.FormatUint(d.File.Version, 10),
+	)
 	if len(d.File.Metadata) > 0 {
 		values := url.Values{}
 		for name, value := range d.File.Metadata {

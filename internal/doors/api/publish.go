@@ -1,11 +1,7 @@
 package api
 
 import (
-	"bufio"
-	"cmp"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
@@ -17,13 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
-)
-
-const (
-	maxPartBytes    = 64 << 10
-	readBufferBytes = 16 << 10
 )
 
 func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Caller, where string) error {
@@ -45,13 +35,7 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return err
 	}
 	defer p.Close()
-	body := patient.Body(w, r)
-	body.Stalled = p.Stalled
-	buffered, _ := d.readers.Get().(*bufio.Reader)
-	buffered.Reset(body)
-	options, err := addChanges(p, parts{buffered})
-	buffered.Reset(nil)
-	d.readers.Put(buffered)
+	options, err := d.addBody(w, r, p)
 	if err != nil {
 		return err
 	}
@@ -61,6 +45,18 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 		writeMessage(w, true, http.StatusOK, outcome)
 	}
 	return err
+}
+
+func (d *door) addBody(w http.ResponseWriter, r *http.Request, p *commit.Publish) (*varvepb.CommitOptions, error) {
+	body := d.bodies.Get().(*parts)
+	defer d.bodies.Put(body)
+	defer body.Reset(nil)
+	if body.Reset(r.Body); !patient.InMemory(r.Body) {
+		arriving := patient.Body(w, r)
+		arriving.Stalled = p.Stalled
+		body.Reset(arriving)
+	}
+	return addChanges(p, body)
 }
 
 // begin starts a publish to "namespace" or "namespace@txn-…".
@@ -77,7 +73,7 @@ func (d *door) begin(w http.ResponseWriter, r *http.Request, caller access.Calle
 	if to.Hold && (ref == "" || query.Get("hold") != "true") {
 		return nil, errs.New(errs.Invalid, "hold can only be true, and only in a transaction")
 	}
-	return d.gateway.Commits.Begin(caller.Context(r.Context()), to, mostBytes)
+	return d.gateway.Commits.Begin(r.Context(), to, mostBytes)
 }
 
 // commitIfAllowed asks again, since an upload can outlast its key.
@@ -100,6 +96,9 @@ func splitRef(where string) (namespace, ref string, err error) {
 // readQuery refuses what it does not know, since a misspelt condition must not be dropped. It also
 // returns the most that the request's files can hold.
 func readQuery(r *http.Request, known ...string) (url.Values, int64, error) {
+	if r.URL.RawQuery == "" && r.ContentLength >= 0 {
+		return nil, r.ContentLength, nil
+	}
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, 0, errs.New(errs.Invalid, "malformed query: %v", err)
@@ -130,7 +129,7 @@ func readQuery(r *http.Request, known ...string) (url.Values, int64, error) {
 }
 
 // addChanges reads a publish's body to its end, and returns its last part.
-func addChanges(p *commit.Publish, body parts) (*varvepb.CommitOptions, error) {
+func addChanges(p *commit.Publish, body *parts) (*varvepb.CommitOptions, error) {
 	for {
 		part, err := body.next()
 		if err != nil {
@@ -147,7 +146,8 @@ func addChanges(p *commit.Publish, body parts) (*varvepb.CommitOptions, error) {
 			if put := part.Change.GetPut(); len(put.GetContent()) > 0 {
 				return nil, errs.New(errs.Invalid, "in a publish, a file's bytes follow its change")
 			} else if put != nil {
-				content = &fileParts{body: body, path: part.Change.Path}
+				body.file = fileParts{body: body, path: part.Change.Path}
+				content = &body.file
 			}
 			if err := p.Add(part.Change, content); err != nil {
 				return nil, err
@@ -156,72 +156,4 @@ func addChanges(p *commit.Publish, body parts) (*varvepb.CommitOptions, error) {
 			return nil, errs.New(errs.Invalid, "the body has a part out of place; nothing was applied")
 		}
 	}
-}
-
-// parts is a body made of PublishParts.
-type parts struct {
-	*bufio.Reader
-}
-
-func (p parts) next() (*varvepb.PublishPart, error) {
-	size, err := binary.ReadUvarint(p)
-	if err != nil {
-		return nil, patient.ReadFailure(err)
-	}
-	if size > maxPartBytes {
-		return nil, errs.New(errs.Invalid, "a part of the body is larger than %d bytes; nothing was applied", maxPartBytes)
-	}
-	data, part := make([]byte, size), &varvepb.PublishPart{}
-	if _, err = io.ReadFull(p, data); err == nil {
-		err = cmp.Or(part.UnmarshalVT(data), checkKnown(data, part.ProtoReflect().Descriptor()))
-	}
-	if err != nil {
-		return nil, patient.ReadFailure(err)
-	}
-	return part, nil
-}
-
-// fileParts reads one file out of a body. It reports the file's end only if the checksum matches.
-type fileParts struct {
-	body      parts
-	path      string
-	leftBytes uint64
-	sum       uint32
-	skipped   *blockpb.Block
-}
-
-func (f *fileParts) Skipped() *blockpb.Block {
-	skipped := f.skipped
-	f.skipped = nil
-	return skipped
-}
-
-func (f *fileParts) Read(buffer []byte) (int, error) {
-	for f.leftBytes == 0 {
-		part, err := f.body.next()
-		if err != nil {
-			return 0, err
-		}
-		switch part := part.Part.(type) {
-		case *varvepb.PublishPart_DataBytes:
-			f.leftBytes = part.DataBytes
-		case *varvepb.PublishPart_Known:
-			f.skipped, err = upload.ParseBlock(part.Known)
-			return 0, cmp.Or(err, io.EOF)
-		case *varvepb.PublishPart_EndCrc32C:
-			if part.EndCrc32C != f.sum {
-				return 0, errs.New(errs.Invalid, "%q fails its checksum; nothing was applied", f.path)
-			}
-			return 0, io.EOF
-		default:
-			return 0, errs.New(errs.Invalid, "%q has no end; nothing was applied", f.path)
-		}
-	}
-	n, err := f.body.Read(buffer[:min(uint64(len(buffer)), f.leftBytes)])
-	f.leftBytes -= uint64(n)
-	f.sum = crc32.Update(f.sum, crc32.MakeTable(crc32.Castagnoli), buffer[:n])
-	if err != nil {
-		return n, patient.ReadFailure(err)
-	}
-	return n, nil
 }

@@ -7,25 +7,27 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// withSame keeps a request to the namespaces that it names by their IDs.
-func withSame(r *http.Request) (*http.Request, error) {
+// withCaller returns the context under which the gateway serves a request: on its caller's behalf, and in the namespaces that it
+// names by their IDs.
+func withCaller(r *http.Request, caller access.Caller) (context.Context, error) {
 	same := &bind.Same{}
 	for each := range strings.FieldsSeq(strings.Join(r.Header[varvepb.HeaderNamespace], " ")) {
 		name, digits, _ := strings.Cut(each, "=")
 		id, err := strconv.ParseUint(digits, 10, 64)
 		if err != nil || id == 0 {
-			return r, errs.New(errs.Invalid, "%s lists namespaces as NAME=ID, with spaces between", varvepb.HeaderNamespace)
+			return nil, errs.New(errs.Invalid, "%s lists namespaces as NAME=ID, with spaces between", varvepb.HeaderNamespace)
 		}
 		if same.IDs == nil {
 			same.IDs = map[string]uint64{}
 		}
 		same.IDs[name] = id
 	}
-	return r.WithContext(bind.WithSame(r.Context(), same)), nil
+	return bind.WithSame(caller.Context(r.Context()), same), nil
 }
 
 // nameFound says which namespace a request has been answered from.

@@ -74,8 +74,8 @@ func (c *conn) serveLean(early []byte) (unused []byte) {
 		c.begin()
 		r, buffer := c.readRequest(append(recycle.Get(maxHeadBytes + maxBodyBytes)[:0], c.first[0]))
 		if r == nil || !c.arriving.Swap(false) {
-			if !c.timer.Stop() {
-				<-c.watched
+			if !c.timer.Stop() && <-c.watched != nil {
+				return nil
 			}
 			return buffer
 		}

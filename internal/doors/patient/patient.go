@@ -49,7 +49,7 @@ type Reader struct {
 	Stalled func() error
 
 	body    io.Reader
-	control *http.ResponseController
+	control http.ResponseController
 	// Since the last whole stride, it has waited for so long and got so much.
 	waited time.Duration
 	bytes  int
@@ -62,11 +62,17 @@ type Reader struct {
 
 // Body returns the request's.
 func Body(w http.ResponseWriter, r *http.Request) *Reader {
-	return &Reader{body: r.Body, control: http.NewResponseController(w)}
+	return &Reader{body: r.Body, control: *http.NewResponseController(w)}
+}
+
+// InMemory reports whether a body has arrived whole, so that no read of it waits.
+func InMemory(body io.Reader) bool {
+	_, whole := body.(interface{ Len() int })
+	return whole
 }
 
 func (p *Reader) Read(buffer []byte) (int, error) {
-	if _, inMemory := p.body.(interface{ Len() int }); inMemory {
+	if InMemory(p.body) {
 		return p.body.Read(buffer)
 	}
 	began := time.Now()
@@ -150,12 +156,11 @@ func WriterUnless(w http.ResponseWriter, wanted func() bool) io.Writer {
 }
 
 func (p patientWriter) Write(data []byte) (written int, err error) {
-	control := http.NewResponseController(p.w)
 	for written < len(data) && err == nil {
 		var n int
-		_ = control.SetWriteDeadline(time.Now().Add(clientPatience))
+		_ = http.NewResponseController(p.w).SetWriteDeadline(time.Now().Add(clientPatience))
 		if rest := data[written:]; p.wanted != nil && len(data) > smallReplyBytes {
-			n, err = p.writeWatched(control, rest[:min(strideBytes, len(rest))])
+			n, err = p.writeWatched(rest[:min(strideBytes, len(rest))])
 		} else {
 			n, err = p.w.Write(rest[:min(writeChunkBytes, len(rest))])
 		}
@@ -164,7 +169,7 @@ func (p patientWriter) Write(data []byte) (written int, err error) {
 	return written, err
 }
 
-func (p patientWriter) writeWatched(control *http.ResponseController, stride []byte) (int, error) {
+func (p patientWriter) writeWatched(stride []byte) (int, error) {
 	var mu sync.Mutex
 	var timer *time.Timer
 	ended := false
@@ -176,7 +181,7 @@ func (p patientWriter) writeWatched(control *http.ResponseController, stride []b
 			return
 		}
 		if timer.Reset(stallPatience / 8); p.wanted() {
-			_ = control.SetWriteDeadline(time.Now())
+			_ = http.NewResponseController(p.w).SetWriteDeadline(time.Now())
 		}
 	})
 	mu.Unlock()

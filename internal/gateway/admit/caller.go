@@ -9,15 +9,30 @@ import (
 
 type callerKey struct{}
 
+// caller is what context.WithValue would make, in one allocation.
+type caller struct {
+	context.Context
+	name string
+}
+
+func (c *caller) Value(key any) any {
+	if key == (callerKey{}) {
+		return c
+	}
+	return c.Context.Value(key)
+}
+
 // WithCaller says on whose behalf requests under the context are made: the name of a key that a door has checked.
 func WithCaller(ctx context.Context, name string) context.Context {
-	return context.WithValue(ctx, callerKey{}, name)
+	return &caller{ctx, name}
 }
 
 // CallerOf returns that name. It is empty in a cluster that has no keys.
 func CallerOf(ctx context.Context) string {
-	name, _ := ctx.Value(callerKey{}).(string)
-	return name
+	if c, given := ctx.Value(callerKey{}).(*caller); given {
+		return c.name
+	}
+	return ""
 }
 
 // FlowOf returns the flow that a request counts against: its access key's, in its namespace.

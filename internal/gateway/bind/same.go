@@ -17,11 +17,22 @@ type Same struct {
 	// IDs has, by name, those that the caller has met before.
 	IDs   map[string]uint64
 	found atomic.Pointer[clusterpb.Namespace]
+	// Context is the parent. A Same is itself the child, which spares each request an allocation.
+	context.Context
+}
+
+// Value implements context.Context.
+func (s *Same) Value(key any) any {
+	if key == (sameKey{}) {
+		return s
+	}
+	return s.Context.Value(key)
 }
 
 // WithSame has every request under the context keep to the namespaces that are named, and say which one it has found.
 func WithSame(ctx context.Context, same *Same) context.Context {
-	return context.WithValue(ctx, sameKey{}, same)
+	same.Context = ctx
+	return same
 }
 
 // Found returns the last namespace that a request under the context has used, or nil.
