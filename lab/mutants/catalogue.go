@@ -127,7 +127,7 @@ func expiryIgnoresPins() mutant {
 // swapWithoutComparing moves a block to upkeep's pack, wherever it lies by now.
 func swapWithoutComparing() mutant {
 	return mutant{"swap-without-comparing", []sign{{"never-weaker", ""}}, []edit{
-		{"internal/metadata/namespace/blocks.go", "samePack(old.Id, from[b]) && old.Scheme.Parity <= pack.Scheme.Parity &&", ""},
+		{"internal/metadata/namespace/swap.go", " || nameOf(had.Id) != from.from || had.Scheme.Parity > pack.Scheme.Parity", ""},
 	}}
 }
 

@@ -4018,7 +4018,9 @@ type Survey struct {
 	// Finds instead, from here on, the blocks that are weaker than the settings ask.
 	Weak *PackOffset `protobuf:"bytes,10,opt,name=weak,proto3" json:"weak,omitempty"`
 	// Finds instead, from this key on, the fallbacks.
-	Fallbacks     []byte `protobuf:"bytes,145,opt,name=fallbacks,proto3,oneof" json:"fallbacks,omitempty"`
+	Fallbacks []byte `protobuf:"bytes,145,opt,name=fallbacks,proto3,oneof" json:"fallbacks,omitempty"`
+	// Where it will do, name only the packs that an entry has moved blocks to, and not those blocks.
+	Brief         bool `protobuf:"varint,60,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4100,6 +4102,13 @@ func (x *Survey) GetFallbacks() []byte {
 		return x.Fallbacks
 	}
 	return nil
+}
+
+func (x *Survey) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 // Fallbacks is a page of them.
@@ -5767,7 +5776,7 @@ type Fallbacks_Found struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Where its blocks lay, but for those that have died.
 	Places []*blockpb.Place `protobuf:"bytes,2,rep,name=places,proto3" json:"places,omitempty"`
-	// For each of those, which of the page's successors has it now.
+	// For each of those, which of the page's successors has it now. In a brief one, which has no places, all that took its blocks.
 	Successors    []uint32 `protobuf:"varint,3,rep,packed,name=successors,proto3" json:"successors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6148,7 +6157,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +
-	"\x05names\x18\x01 \x01(\fR\x05names\"\xbf\x02\n" +
+	"\x05names\x18\x01 \x01(\fR\x05names\"\xd5\x02\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fdead_sixteenths\x18\x01 \x01(\rR\x0edeadSixteenths\x12\x1d\n" +
 	"\n" +
@@ -6158,7 +6167,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0fspare_recodable\x18\x05 \x01(\bR\x0espareRecodable\x12/\n" +
 	"\x04weak\x18\n" +
 	" \x01(\v2\x1b.varve.namespace.PackOffsetR\x04weak\x12\"\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\fH\x00R\tfallbacks\x88\x01\x01B\f\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\fH\x00R\tfallbacks\x88\x01\x01\x12\x14\n" +
+	"\x05brief\x18< \x01(\bR\x05briefB\f\n" +
 	"\n" +
 	"_fallbacks\"\xa1\x02\n" +
 	"\tFallbacks\x126\n" +

@@ -1678,6 +1678,7 @@ func (m *Survey) CloneVT() *Survey {
 	r.Recodable = m.Recodable.CloneVT()
 	r.SpareRecodable = m.SpareRecodable
 	r.Weak = m.Weak.CloneVT()
+	r.Brief = m.Brief
 	if rhs := m.Skip; rhs != nil {
 		tmpContainer := make([]*blockpb.PackId, len(rhs))
 		for k, v := range rhs {
@@ -6747,6 +6748,18 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
+	if m.Brief {
+		i--
+		if m.Brief {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Weak != nil {
 		size, err := m.Weak.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -10766,6 +10779,9 @@ func (m *Survey) SizeVT() (n int) {
 	if m.Weak != nil {
 		l = m.Weak.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Brief {
+		n += 3
 	}
 	if m.Fallbacks != nil {
 		l = len(m.Fallbacks)
@@ -21065,6 +21081,26 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Brief", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Brief = bool(v != 0)
 		case 145:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)

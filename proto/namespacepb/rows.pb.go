@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Header struct {
@@ -171,6 +171,8 @@ type Header struct {
 	RecodablePackBytes uint64 `protobuf:"varint,53,opt,name=recodable_pack_bytes,json=recodablePackBytes,proto3" json:"recodable_pack_bytes,omitempty"`
 	// Rows of the table of fallbacks.
 	Fallbacks uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	// Those of them that are Moves.
+	Moves uint64 `protobuf:"varint,60,opt,name=moves,proto3" json:"moves,omitempty"`
 	// About what it would write to delete every living file. Those that format 3.10 or before wrote are not in it.
 	DeletionBytes uint64 `protobuf:"varint,451,opt,name=deletion_bytes,json=deletionBytes,proto3" json:"deletion_bytes,omitempty"`
 	// Until `raised_index` is 0: all copies, or all stripes, are owed the settings' own, whatever the default protection is.
@@ -608,6 +610,13 @@ func (x *Header) GetRecodablePackBytes() uint64 {
 func (x *Header) GetFallbacks() uint64 {
 	if x != nil {
 		return x.Fallbacks
+	}
+	return 0
+}
+
+func (x *Header) GetMoves() uint64 {
+	if x != nil {
+		return x.Moves
 	}
 	return 0
 }
@@ -1139,9 +1148,10 @@ func (x *File) GetObject() *Object {
 }
 
 type Block struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Pack   *blockpb.PackId        `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
-	Offset uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If that pack's row has a slice with this offset, the block lies where the slice says.
+	Pack   *blockpb.PackId `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
+	Offset uint32          `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// How often it is named: by files, living or dead, by intents, and by holds. Never 0.
 	References uint64 `protobuf:"varint,3,opt,name=references,proto3" json:"references,omitempty"`
 	// The most losses that any commit has asked it to survive.
@@ -1227,12 +1237,20 @@ func (x *Block) GetSliceHashes() []byte {
 
 type Pack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without its blocks, which may be thousands, and which few who read this row need.
+	// Without its blocks, which may be thousands, and which few who read this row need. It is set while there are live bytes.
 	Pack *blockpb.Pack `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
-	// Bytes of the blocks whose rows point here.
+	// Bytes of the blocks that lie here: by their own rows, or by the slices of the pack that those name.
 	LiveBytes uint32 `protobuf:"varint,2,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	// For copies that are to be re-coded: the logged time at which they entered, plus 1.
-	RecodableMs   uint64 `protobuf:"varint,3,opt,name=recodable_ms,json=recodableMs,proto3" json:"recodable_ms,omitempty"`
+	RecodableMs uint64 `protobuf:"varint,3,opt,name=recodable_ms,json=recodableMs,proto3" json:"recodable_ms,omitempty"`
+	// What `pack` was, once no block lies here, and for as long as it has holds.
+	Previous *blockpb.Pack `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	// How many Moves keep it as a previous copy.
+	Holds uint32 `protobuf:"varint,5,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Where re-coding has taken its bytes, in order. Each has an offset, a length and an offset in a stripe, in 4 bytes, and that stripe's ID in 24.
+	Slices []byte `protobuf:"bytes,6,opt,name=slices,proto3" json:"slices,omitempty"`
+	// Bytes of the blocks whose rows lead through those.
+	SlicedBytes   uint32 `protobuf:"varint,7,opt,name=sliced_bytes,json=slicedBytes,proto3" json:"sliced_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1288,7 +1306,99 @@ func (x *Pack) GetRecodableMs() uint64 {
 	return 0
 }
 
-// Fallback is a pack as it was when one entry moved some blocks out of it. It keeps those shards that its key's ID names.
+func (x *Pack) GetPrevious() *blockpb.Pack {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *Pack) GetHolds() uint32 {
+	if x != nil {
+		return x.Holds
+	}
+	return 0
+}
+
+func (x *Pack) GetSlices() []byte {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+func (x *Pack) GetSlicedBytes() uint32 {
+	if x != nil {
+		return x.SlicedBytes
+	}
+	return 0
+}
+
+// Moves are the blocks that one entry took to other packs. Numbers are big-endian.
+type Moves struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The IDs of the packs that took them, in 24 bytes each.
+	Successors []byte `protobuf:"bytes,1,opt,name=successors,proto3" json:"successors,omitempty"`
+	// Those of the packs that gave them up, and stay as previous copies. Zeros stand for one that has been released.
+	Packs []byte `protobuf:"bytes,2,opt,name=packs,proto3" json:"packs,omitempty"`
+	// For each: its hash, and in 4 bytes each which of those packs had it, at what offset, and its size.
+	Blocks        []byte `protobuf:"bytes,3,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moves) Reset() {
+	*x = Moves{}
+	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moves) ProtoMessage() {}
+
+func (x *Moves) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moves.ProtoReflect.Descriptor instead.
+func (*Moves) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Moves) GetSuccessors() []byte {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+func (x *Moves) GetPacks() []byte {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *Moves) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// Fallback, which only level 0 writes, is a pack as it was when one entry moved some blocks out of it. It keeps those shards that its key's ID names.
 type Fallback struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With only the blocks that moved.
@@ -1301,7 +1411,7 @@ type Fallback struct {
 
 func (x *Fallback) Reset() {
 	*x = Fallback{}
-	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1423,7 @@ func (x *Fallback) String() string {
 func (*Fallback) ProtoMessage() {}
 
 func (x *Fallback) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[7]
+	mi := &file_namespacepb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1436,7 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
 func (*Fallback) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fallback) GetPack() *blockpb.Pack {
@@ -1355,7 +1465,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_namespacepb_rows_proto_msgTypes[8]
+	mi := &file_namespacepb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1477,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[8]
+	mi := &file_namespacepb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1490,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Layout) GetPacks() uint64 {
@@ -1407,7 +1517,7 @@ type Contents struct {
 
 func (x *Contents) Reset() {
 	*x = Contents{}
-	mi := &file_namespacepb_rows_proto_msgTypes[9]
+	mi := &file_namespacepb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1529,7 @@ func (x *Contents) String() string {
 func (*Contents) ProtoMessage() {}
 
 func (x *Contents) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[9]
+	mi := &file_namespacepb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1542,7 @@ func (x *Contents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contents.ProtoReflect.Descriptor instead.
 func (*Contents) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Contents) GetBlocks() []*blockpb.Block {
@@ -1453,7 +1563,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_namespacepb_rows_proto_msgTypes[10]
+	mi := &file_namespacepb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1575,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[10]
+	mi := &file_namespacepb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1588,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *History) GetLoggedMs() uint64 {
@@ -1505,7 +1615,7 @@ type HistoryTime struct {
 
 func (x *HistoryTime) Reset() {
 	*x = HistoryTime{}
-	mi := &file_namespacepb_rows_proto_msgTypes[11]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1627,7 @@ func (x *HistoryTime) String() string {
 func (*HistoryTime) ProtoMessage() {}
 
 func (x *HistoryTime) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[11]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1640,7 @@ func (x *HistoryTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryTime.ProtoReflect.Descriptor instead.
 func (*HistoryTime) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryTime) GetLoggedMs() uint64 {
@@ -1559,7 +1669,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1681,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1694,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Version) GetUnixMs() int64 {
@@ -1663,7 +1773,7 @@ type Changed struct {
 
 func (x *Changed) Reset() {
 	*x = Changed{}
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1785,7 @@ func (x *Changed) String() string {
 func (*Changed) ProtoMessage() {}
 
 func (x *Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1798,7 @@ func (x *Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changed.ProtoReflect.Descriptor instead.
 func (*Changed) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Changed) GetPath() string {
@@ -1746,7 +1856,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1868,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1881,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetVersion() uint64 {
@@ -1817,7 +1927,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1939,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1952,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pin) GetCount() uint64 {
@@ -1878,7 +1988,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2000,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2013,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cleanup) GetFrom() []byte {
@@ -1929,7 +2039,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2051,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2064,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 type Lease struct {
@@ -1982,7 +2092,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2104,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2117,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2149,7 +2259,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2271,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2284,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Transaction) GetRef() string {
@@ -2417,7 +2527,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2539,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2552,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2486,7 +2596,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2608,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2621,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Source) GetRef() string {
@@ -2554,7 +2664,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2676,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2689,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -2645,7 +2755,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2767,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2780,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -2733,7 +2843,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2855,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2868,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Intent) GetFile() *File {
@@ -2867,7 +2977,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2989,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3002,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -2969,7 +3079,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3091,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3104,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3122,7 +3232,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3244,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3257,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3184,7 +3294,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3306,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3319,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3279,7 +3389,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3401,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3414,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3348,7 +3458,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3470,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3483,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Turn) GetName() []byte {
@@ -3394,7 +3504,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xff\x10\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x95\x11\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -3462,7 +3572,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x15little_spare_until_ms\x18\x86\x03 \x01(\x04R\x12littleSpareUntilMs\x12'\n" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
-	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\x12&\n" +
+	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\x12\x14\n" +
+	"\x05moves\x18< \x01(\x04R\x05moves\x12&\n" +
 	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\x12$\n" +
 	"\rraises_copies\x18\xca\x04 \x01(\bR\fraisesCopies\x12&\n" +
 	"\x0eraises_stripes\x18\xcb\x04 \x01(\bR\rraisesStripes\x122\n" +
@@ -3527,12 +3638,22 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"references\x12!\n" +
 	"\fparity_asked\x18\x04 \x01(\rR\vparityAsked\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\rR\x04size\x12!\n" +
-	"\fslice_hashes\x18\x06 \x01(\fR\vsliceHashes\"o\n" +
+	"\fslice_hashes\x18\x06 \x01(\fR\vsliceHashes\"\xef\x01\n" +
 	"\x04Pack\x12%\n" +
 	"\x04pack\x18\x01 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x02 \x01(\rR\tliveBytes\x12!\n" +
-	"\frecodable_ms\x18\x03 \x01(\x04R\vrecodableMs\"K\n" +
+	"\frecodable_ms\x18\x03 \x01(\x04R\vrecodableMs\x12-\n" +
+	"\bprevious\x18\x04 \x01(\v2\x11.varve.block.PackR\bprevious\x12\x14\n" +
+	"\x05holds\x18\x05 \x01(\rR\x05holds\x12\x16\n" +
+	"\x06slices\x18\x06 \x01(\fR\x06slices\x12!\n" +
+	"\fsliced_bytes\x18\a \x01(\rR\vslicedBytes\"U\n" +
+	"\x05Moves\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x01 \x01(\fR\n" +
+	"successors\x12\x14\n" +
+	"\x05packs\x18\x02 \x01(\fR\x05packs\x12\x16\n" +
+	"\x06blocks\x18\x03 \x01(\fR\x06blocks\"K\n" +
 	"\bFallback\x12%\n" +
 	"\x04pack\x18\x01 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x18\n" +
 	"\aoffsets\x18\x02 \x03(\rR\aoffsets\"?\n" +
@@ -3730,7 +3851,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -3740,81 +3861,83 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*File)(nil),                  // 5: varve.namespace.File
 	(*Block)(nil),                 // 6: varve.namespace.Block
 	(*Pack)(nil),                  // 7: varve.namespace.Pack
-	(*Fallback)(nil),              // 8: varve.namespace.Fallback
-	(*Layout)(nil),                // 9: varve.namespace.Layout
-	(*Contents)(nil),              // 10: varve.namespace.Contents
-	(*History)(nil),               // 11: varve.namespace.History
-	(*HistoryTime)(nil),           // 12: varve.namespace.HistoryTime
-	(*Version)(nil),               // 13: varve.namespace.Version
-	(*Changed)(nil),               // 14: varve.namespace.Changed
-	(*Snapshot)(nil),              // 15: varve.namespace.Snapshot
-	(*Pin)(nil),                   // 16: varve.namespace.Pin
-	(*Cleanup)(nil),               // 17: varve.namespace.Cleanup
-	(*Mark)(nil),                  // 18: varve.namespace.Mark
-	(*Lease)(nil),                 // 19: varve.namespace.Lease
-	(*Transaction)(nil),           // 20: varve.namespace.Transaction
-	(*Sources)(nil),               // 21: varve.namespace.Sources
-	(*Source)(nil),                // 22: varve.namespace.Source
-	(*Job)(nil),                   // 23: varve.namespace.Job
-	(*Waiter)(nil),                // 24: varve.namespace.Waiter
-	(*Intent)(nil),                // 25: varve.namespace.Intent
-	(*Fate)(nil),                  // 26: varve.namespace.Fate
-	(*Store)(nil),                 // 27: varve.namespace.Store
-	(*Outcomes)(nil),              // 28: varve.namespace.Outcomes
-	(*Key)(nil),                   // 29: varve.namespace.Key
-	(*Attempt)(nil),               // 30: varve.namespace.Attempt
-	(*Turn)(nil),                  // 31: varve.namespace.Turn
-	(*varvepb.Settings)(nil),      // 32: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 33: varve.block.PackId
-	(*blockpb.Block)(nil),         // 34: varve.block.Block
-	(*Object)(nil),                // 35: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 36: varve.block.Pack
-	(*varvepb.Error)(nil),         // 37: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 38: varve.v1.CommitOptions
-	(*Upload)(nil),                // 39: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 40: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 41: varve.v1.RequestId
-	(*Completion)(nil),            // 42: varve.namespace.Completion
+	(*Moves)(nil),                 // 8: varve.namespace.Moves
+	(*Fallback)(nil),              // 9: varve.namespace.Fallback
+	(*Layout)(nil),                // 10: varve.namespace.Layout
+	(*Contents)(nil),              // 11: varve.namespace.Contents
+	(*History)(nil),               // 12: varve.namespace.History
+	(*HistoryTime)(nil),           // 13: varve.namespace.HistoryTime
+	(*Version)(nil),               // 14: varve.namespace.Version
+	(*Changed)(nil),               // 15: varve.namespace.Changed
+	(*Snapshot)(nil),              // 16: varve.namespace.Snapshot
+	(*Pin)(nil),                   // 17: varve.namespace.Pin
+	(*Cleanup)(nil),               // 18: varve.namespace.Cleanup
+	(*Mark)(nil),                  // 19: varve.namespace.Mark
+	(*Lease)(nil),                 // 20: varve.namespace.Lease
+	(*Transaction)(nil),           // 21: varve.namespace.Transaction
+	(*Sources)(nil),               // 22: varve.namespace.Sources
+	(*Source)(nil),                // 23: varve.namespace.Source
+	(*Job)(nil),                   // 24: varve.namespace.Job
+	(*Waiter)(nil),                // 25: varve.namespace.Waiter
+	(*Intent)(nil),                // 26: varve.namespace.Intent
+	(*Fate)(nil),                  // 27: varve.namespace.Fate
+	(*Store)(nil),                 // 28: varve.namespace.Store
+	(*Outcomes)(nil),              // 29: varve.namespace.Outcomes
+	(*Key)(nil),                   // 30: varve.namespace.Key
+	(*Attempt)(nil),               // 31: varve.namespace.Attempt
+	(*Turn)(nil),                  // 32: varve.namespace.Turn
+	(*varvepb.Settings)(nil),      // 33: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 34: varve.block.PackId
+	(*blockpb.Block)(nil),         // 35: varve.block.Block
+	(*Object)(nil),                // 36: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 37: varve.block.Pack
+	(*varvepb.Error)(nil),         // 38: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 39: varve.v1.CommitOptions
+	(*Upload)(nil),                // 40: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 41: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 42: varve.v1.RequestId
+	(*Completion)(nil),            // 43: varve.namespace.Completion
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	32, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	33, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	33, // 4: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	34, // 5: varve.namespace.File.blocks:type_name -> varve.block.Block
-	35, // 6: varve.namespace.File.object:type_name -> varve.namespace.Object
-	33, // 7: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	36, // 8: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	36, // 9: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	34, // 10: varve.namespace.Contents.blocks:type_name -> varve.block.Block
-	13, // 11: varve.namespace.History.versions:type_name -> varve.namespace.Version
-	14, // 12: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
-	13, // 13: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	20, // 14: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
-	0,  // 15: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	23, // 16: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	37, // 17: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	38, // 18: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	39, // 19: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	35, // 20: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	30, // 21: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	21, // 22: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	22, // 23: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	40, // 24: varve.namespace.Job.change:type_name -> varve.v1.Change
-	24, // 25: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	41, // 26: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	40, // 27: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	5,  // 28: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	37, // 29: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	42, // 30: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	30, // 31: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	31, // 32: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	34, // 4: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	35, // 5: varve.namespace.File.blocks:type_name -> varve.block.Block
+	36, // 6: varve.namespace.File.object:type_name -> varve.namespace.Object
+	34, // 7: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	37, // 8: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	37, // 9: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	37, // 10: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	35, // 11: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	14, // 12: varve.namespace.History.versions:type_name -> varve.namespace.Version
+	15, // 13: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
+	14, // 14: varve.namespace.Pin.version:type_name -> varve.namespace.Version
+	21, // 15: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	0,  // 16: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
+	24, // 17: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	38, // 18: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	39, // 19: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	40, // 20: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	36, // 21: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	31, // 22: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	22, // 23: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	23, // 24: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	41, // 25: varve.namespace.Job.change:type_name -> varve.v1.Change
+	25, // 26: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	42, // 27: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	41, // 28: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	5,  // 29: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	38, // 30: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	43, // 31: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	31, // 32: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	32, // 33: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -3823,15 +3946,15 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[22].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[24].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[23].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,8 +6,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 )
 
-// maxWaitingGarbage bounds the packs and leases that wait for TakeGarbage. The stores' sweeps find what does not fit.
-const maxWaitingGarbage = 1 << 17
+// maxWaitingGarbage bounds the shards and leases that wait for TakeGarbage. The stores' sweeps find what does not fit.
+const maxWaitingGarbage = 1 << 19
 
 type garbage struct {
 	mu      sync.Mutex
@@ -16,7 +16,7 @@ type garbage struct {
 }
 
 func (g *garbage) add(group uint64, more namespace.Garbage) {
-	count := len(more.Packs) + len(more.Early) + len(more.Ended)
+	count := len(more.Dropped) + len(more.Early) + len(more.Ended)
 	if count == 0 {
 		return
 	}
@@ -29,7 +29,7 @@ func (g *garbage) add(group uint64, more namespace.Garbage) {
 		g.byGroup = map[uint64]namespace.Garbage{}
 	}
 	all := g.byGroup[group]
-	all.Packs, all.Early, all.Ended = append(all.Packs, more.Packs...), append(all.Early, more.Early...), append(all.Ended, more.Ended...)
+	all.Dropped, all.Early, all.Ended = append(all.Dropped, more.Dropped...), append(all.Early, more.Early...), append(all.Ended, more.Ended...)
 	g.byGroup[group], g.count = all, g.count+count
 }
 

@@ -14,20 +14,33 @@ import (
 // blockRows holds the rows of the blocks and packs that one entry or query touches, so that each is read and written
 // once, and so that a block which loses its last reference and gains another in the same entry stays.
 type blockRows struct {
-	blocks  map[block.Hash]*blockRow
-	touched []*blockRow
-	spare   []*blockRow
-	packs   map[packName]*packRow
+	blocks  rowSet[block.Hash, blockRow]
+	packs   rowSet[packName, packRow]
 	vacated []*packRow
+	// moves lists the blocks that the entry has taken to other packs.
+	moves pb.Moves
+	// levelZero has no slices, and its entries' work must not count a look for them.
+	levelZero bool
+
+	// These are good until the next call, and save allocations.
+	key      []byte
+	unloaded []*blockRow
+	sources  []source
+	contents flatContents
+	layout   pb.Layout
+	mark     pb.Mark
 }
 
 type blockRow struct {
 	key [1 + len(block.Hash{})]byte
-	// row, once it has been read, is nil for a block that the namespace does not have.
+	// row, once it has been read, is nil for a block that the namespace does not have. It says where the block lies now.
 	row           *pb.Block
 	read, changed bool
 	// released references are taken off at the entry's end, so that their rows can be read in order.
 	released uint64
+	// via, unless nil, is the pack that the stored row names, at viaOffset, and whose slices lead on to a stripe.
+	via       *packRow
+	viaOffset uint32
 
 	// The row lies in these, which saves two allocations for each block.
 	room     pb.Block
@@ -40,52 +53,39 @@ func (entry *blockRow) load(rows *tables.Reader) {
 	}
 }
 
-type packName struct{ lease, writer, number uint64 }
-
-func nameOf(id *blockpb.PackId) packName {
-	return packName{id.GetLease(), id.GetWriter(), id.GetNumber()}
-}
-
 type packRow struct {
-	id  *blockpb.PackId
-	row *pb.Pack // nil until it is read
-	// vacatedBytes are taken off at the entry's end.
-	vacatedBytes uint32
-	// moved are the places of those among them that another pack has taken over.
-	moved []*blockpb.Place
+	name packName
+	row  *pb.Pack // nil until it is found
+	room packRoom
+	// These are taken off its live bytes and its sliced bytes at the entry's end.
+	vacatedBytes, unslicedBytes uint32
+	// gave is its place among the packs of the entry's moves, plus 1.
+	gave uint32
+	// examined says that a swap has considered it for slices, or that a page of references has it.
+	examined bool
 }
 
-// An entry that touches no more than these leaves its memory to the next. Clearing the map of packs costs by its greatest size.
-const keptBlocks, keptPacks = 4096, 256
+// An entry that touches no more than these leaves its memory to the next.
+const keptBlocks, keptPacks = 4096, 1024
 
-// reset ends the life of every block's row, so nothing that outlasts an entry may point into one.
+// reset ends the life of every row, so nothing that outlasts an entry may point into one.
 func (known *blockRows) reset() {
-	if len(known.touched) > keptBlocks || len(known.packs) > keptPacks {
-		*known = blockRows{}
-	}
-	for _, entry := range known.touched {
-		delete(known.blocks, block.Hash(entry.key[1:]))
-		*entry = blockRow{}
-	}
-	clear(known.packs)
-	known.spare = append(known.spare, known.touched...)
-	known.touched, known.vacated = known.touched[:0], slices.Delete(known.vacated, 0, len(known.vacated))
+	known.blocks.reset(keptBlocks)
+	known.packs.reset(keptPacks)
+	known.vacated, known.sources = slices.Delete(known.vacated, 0, len(known.vacated)), slices.Delete(known.sources, 0, len(known.sources))
+	m := &known.moves
+	m.Successors, m.Packs, m.Blocks = m.Successors[:0], m.Packs[:0], m.Blocks[:0]
 }
+
+// touched counts the blocks.
+func (known *blockRows) touched() int { return len(known.blocks.rows) }
 
 func (known *blockRows) unread(hash []byte) *blockRow {
-	entry := known.blocks[block.Hash(hash)]
+	entry := known.blocks.find(block.Hash(hash))
 	if entry == nil {
-		if known.blocks == nil {
-			known.blocks = map[block.Hash]*blockRow{}
-		}
-		if last := len(known.spare) - 1; last >= 0 {
-			entry, known.spare = known.spare[last], known.spare[:last]
-		} else {
-			entry = &blockRow{}
-		}
+		entry = known.blocks.add(block.Hash(hash))
 		entry.key[0] = tableBlocks
 		copy(entry.key[1:], hash)
-		known.blocks[block.Hash(hash)], known.touched = entry, append(known.touched, entry)
 	}
 	return entry
 }
@@ -94,35 +94,47 @@ func (known *blockRows) entry(rows *tables.Reader, hash []byte) *blockRow {
 	entry := known.unread(hash)
 	if !entry.read {
 		entry.load(rows)
+		known.follow(rows, entry)
 	}
 	return entry
 }
 
-// readAll reads the rows that have not been read yet, in the order of their keys.
-func (known *blockRows) readAll(rows *tables.Reader) {
-	var unread []*blockRow
-	for _, entry := range known.touched {
-		if !entry.read {
-			unread = append(unread, entry)
-		}
+// follow makes a row that has just been read say where re-coding has taken its block.
+func (known *blockRows) follow(rows *tables.Reader, entry *blockRow) {
+	if entry.row == nil || known.levelZero {
+		return
 	}
-	slices.SortFunc(unread, func(a, b *blockRow) int { return bytes.Compare(a.key[:], b.key[:]) })
-	for _, entry := range unread {
-		rows.Expect(entry.key[:])
-	}
-	for _, entry := range unread {
-		entry.load(rows)
+	named := known.findPack(rows, nameOf(entry.row.Pack))
+	if stripe, offset, sliced := followSlices(named.row.GetSlices(), entry.row.Offset); sliced {
+		entry.via, entry.viaOffset = named, entry.row.Offset
+		entry.row.Pack, entry.row.Offset = stripe.into(&entry.packRoom), offset
 	}
 }
 
-// expect reads the rows of some packs' blocks together, which costs less than one by one.
-func (known *blockRows) expect(rows *tables.Reader, packs []*blockpb.Pack) {
-	for _, pack := range packs {
-		for _, b := range pack.Blocks {
-			known.unread(b.Sha256)
+// readAll reads the rows that have not been read yet, in the order of their keys.
+func (known *blockRows) readAll(rows *tables.Reader) {
+	unloaded := known.unloaded
+	for _, entry := range known.blocks.rows {
+		if !entry.read {
+			unloaded = append(unloaded, entry)
 		}
 	}
-	known.readAll(rows)
+	slices.SortFunc(unloaded, func(a, b *blockRow) int { return bytes.Compare(a.key[:], b.key[:]) })
+	for _, entry := range unloaded {
+		rows.Expect(entry.key[:])
+	}
+	for _, entry := range unloaded {
+		entry.load(rows)
+	}
+	for _, entry := range unloaded {
+		if entry.row != nil {
+			rows.Expect(known.packKey(nameOf(entry.row.Pack)))
+		}
+	}
+	for _, entry := range unloaded {
+		known.follow(rows, entry)
+	}
+	known.unloaded = slices.Delete(unloaded, 0, len(unloaded))
 }
 
 func (known *blockRows) get(rows *tables.Reader, hash []byte) *pb.Block {
@@ -133,74 +145,122 @@ func (known *blockRows) get(rows *tables.Reader, hash []byte) *pb.Block {
 func (known *blockRows) named(rows *tables.Reader, hash []byte) *pb.Block {
 	row := known.get(rows, hash)
 	if row == nil {
-		rows.Fail(fmt.Errorf("block %x is named and has no row", hash))
+		rows.Fail(fmt.Errorf("block %x is named and has no row", block.Hash(hash)))
 		return &pb.Block{}
 	}
 	return row
 }
 
-func (known *blockRows) unreadPack(id *blockpb.PackId) *packRow {
-	name := nameOf(id)
-	entry := known.packs[name]
+// liesAt reports whether a block lives at just that place.
+func (known *blockRows) liesAt(rows *tables.Reader, hash []byte, pack packName, offset uint32) bool {
+	row := known.get(rows, hash)
+	return row != nil && nameOf(row.Pack) == pack && row.Offset == offset
+}
+
+func (known *blockRows) packKey(name packName) []byte {
+	return known.keep(name.appendTo(known.newKey(tablePacks)))
+}
+
+// newKey begins a key that is good until the next.
+func (known *blockRows) newKey(table byte) []byte {
+	const usualBytes = 96
+	return append(slices.Grow(known.key[:0], usualBytes), table)
+}
+
+func (known *blockRows) keep(key []byte) []byte {
+	known.key = key
+	return key
+}
+
+func (known *blockRows) unreadPack(name packName) *packRow {
+	entry := known.packs.find(name)
 	if entry == nil {
-		if known.packs == nil {
-			known.packs = map[packName]*packRow{}
-		}
-		entry = &packRow{id: id}
-		known.packs[name] = entry
+		entry = known.packs.add(name)
+		entry.name = name
 	}
 	return entry
 }
 
-// pack is readPack, once for each pack. Whoever changes a row that has been read here must change this copy of it.
+// findPack reads a pack's row once, if it has one. Whoever changes a row that has been read here must change this copy of it.
+func (known *blockRows) findPack(rows *tables.Reader, name packName) *packRow {
+	entry := known.unreadPack(name)
+	if entry.row == nil && rows.Get(known.packKey(name), &entry.room) {
+		entry.row = &entry.room.Pack
+	}
+	return entry
+}
+
+// pack is findPack for one that must have a row.
 func (known *blockRows) pack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
-	entry := known.unreadPack(id)
-	if entry.row == nil {
-		entry.row = readPack(rows, id)
-	}
-	return entry.row
+	return known.namedPack(rows, nameOf(id))
 }
 
-// vacate notes that a block no longer lies where its row says.
-func (known *blockRows) vacate(row *pb.Block) {
-	entry := known.unreadPack(row.Pack)
-	if entry.vacatedBytes == 0 {
-		known.vacated = append(known.vacated, entry)
+func (known *blockRows) namedPack(rows *tables.Reader, name packName) *pb.Pack {
+	row := known.findPack(rows, name).row
+	if row == nil {
+		rows.Fail(errNoPackRow(name))
+		return &pb.Pack{}
 	}
-	entry.vacatedBytes += row.Size
+	return row
 }
 
-// move is vacate for a block that lives on in another pack.
-func (known *blockRows) move(b *blockpb.Block, row *pb.Block) {
-	known.vacate(row)
-	entry := known.unreadPack(row.Pack)
-	entry.moved = append(entry.moved, &blockpb.Place{Block: b, Offset: row.Offset})
+// readContents returns a pack's blocks, which are good until the next call.
+func (known *blockRows) readContents(rows *tables.Reader, row *pb.Pack) *flatContents {
+	known.contents.data = known.contents.data[:0]
+	rows.Get(known.contentsKey(row), &known.contents)
+	return &known.contents
+}
+
+func (known *blockRows) contentsKey(row *pb.Pack) []byte {
+	return known.keep(appendContentsKey(known.key[:0], row))
+}
+
+// take notes that bytes have left a pack, or its slices.
+func (known *blockRows) take(from *packRow, liveBytes, slicedBytes uint32) {
+	if from.vacatedBytes == 0 && from.unslicedBytes == 0 {
+		known.vacated = append(known.vacated, from)
+	}
+	from.vacatedBytes, from.unslicedBytes = from.vacatedBytes+liveBytes, from.unslicedBytes+slicedBytes
+}
+
+// vacate notes that a block no longer lies where its row says, and returns that pack.
+func (known *blockRows) vacate(entry *blockRow) *packRow {
+	from := known.unreadPack(nameOf(entry.row.Pack))
+	if known.take(from, entry.row.Size, 0); entry.via != nil {
+		known.take(entry.via, 0, entry.row.Size)
+		entry.via = nil
+	}
+	return from
 }
 
 // saveBlocks ends an entry. A block that nothing names loses its row here, and nowhere else.
 func (s step) saveBlocks() {
 	s.blocks.readAll(s.rows)
-	for _, entry := range s.blocks.touched {
+	for _, entry := range s.blocks.blocks.rows {
 		switch row := entry.row; {
 		case row.GetReferences() < entry.released:
 			s.rows.Fail(fmt.Errorf("block %x is released more often than it was named", entry.key[1:]))
 		case row == nil || !entry.changed && entry.released == 0:
 		case row.References > entry.released:
-			row.References -= entry.released
+			if row.References -= entry.released; entry.via != nil {
+				row.Pack, row.Offset = entry.via.name.into(&entry.packRoom), entry.viaOffset
+			}
 			s.batch.Put(entry.key[:], row)
 		default:
 			s.batch.Delete(entry.key[:])
-			s.blocks.vacate(row)
+			s.blocks.vacate(entry)
 		}
 	}
 	for _, entry := range s.blocks.vacated {
 		if entry.row == nil {
-			s.rows.Expect(packKey(entry.id))
+			s.rows.Expect(s.blocks.packKey(entry.name))
 		}
 	}
+	s.keepPreviousCopies()
 	for _, entry := range s.blocks.vacated {
-		row := s.blocks.pack(s.rows, entry.id)
-		s.addFallback(row.Pack, entry.moved)
+		row := s.blocks.namedPack(s.rows, entry.name)
 		s.shrink(row, entry.vacatedBytes)
+		s.unslice(row, entry.unslicedBytes)
+		s.savePack(entry.name, row)
 	}
 }

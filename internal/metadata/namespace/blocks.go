@@ -1,13 +1,12 @@
 package namespace
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -36,30 +35,9 @@ func (s step) release(file *pb.File) {
 
 func (s step) releaseBlock(hash []byte) { s.blocks.unread(hash).released++ }
 
-// usualShards is the width of the default stripe.
-const usualShards = 9
-
-// readPack returns the row of a pack that some block points to, and so must have one.
-func readPack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
-	// One allocation serves for nine.
-	room := &struct {
-		row    pb.Pack
-		pack   blockpb.Pack
-		id     blockpb.PackId
-		scheme block.Scheme
-		shards [usualShards]*blockpb.Shard
-	}{}
-	room.row.Pack, room.pack.Id, room.pack.Scheme, room.pack.Shards = &room.pack, &room.id, &room.scheme, room.shards[:0]
-	if !rows.Get(packKey(id), &room.row) {
-		rows.Fail(fmt.Errorf("pack %v is named by a block and has no row", id))
-		return &pb.Pack{}
-	}
-	return &room.row
-}
-
 func readContents(rows *tables.Reader, row *pb.Pack) *pb.Contents {
 	contents := &pb.Contents{}
-	rows.Get(contentsKey(row), contents)
+	rows.Get(appendContentsKey(nil, row), contents)
 	return contents
 }
 
@@ -67,59 +45,85 @@ func rawBytes(pack *blockpb.Pack) uint64 {
 	return uint64(block.ShardBytes(pack.Scheme, int(pack.Size)) * len(pack.Shards))
 }
 
-// enter takes in a pack that has passed the gate. moves says whether a block's row is to point to it
-// from now on, given the pack that it points to, if any. The pack gets a row only if some block does.
-// If it is copies, it is re-coded later if auto says so of any of those blocks.
-func (s step) enter(pack *blockpb.Pack, moves func(b *blockpb.Block, old *blockpb.Pack) bool, auto func(old *pb.Pack) bool) {
+// enter takes in a pack that has passed the gate. take is called for each of its blocks, and says whether it has made the
+// block lie there. The pack gets a row only if some block does. If it is copies, it is re-coded later if any of those is recodable.
+func (s step) enter(pack *blockpb.Pack, take func(i int, offset uint32) (moved, recodable bool)) {
 	s.spend(pack.Id.Lease, uint64(pack.Size))
-	if len(pack.PassedOver) > 0 {
-		s.garbage.Early = append(s.garbage.Early, &blockpb.Pack{Id: pack.Id, Shards: pack.PassedOver})
-	}
+	s.garbage.Early = appendShards(s.garbage.Early, pack.Id, pack.PassedOver)
 	var offset, liveBytes uint32
-	recodable := false
-	for _, b := range pack.Blocks {
-		entry, old := s.blocks.entry(s.rows, b.Sha256), (*pb.Pack)(nil)
-		here := entry.row != nil && samePack(entry.row.Pack, pack.Id)
-		if entry.row != nil && !here {
-			old = s.blocks.pack(s.rows, entry.row.Pack)
-		}
-		if !here && moves(b, old.GetPack()) {
-			recodable = recodable || pack.Scheme.Data == 1 && auto(old)
-			if old != nil {
-				s.blocks.move(b, entry.row)
-			} else {
-				entry.row, entry.room.Size = &entry.room, b.Size
-			}
-			entry.row.Pack, entry.row.Offset, entry.changed = pack.Id, offset, true
-			if len(b.SliceHashes) > 0 {
-				entry.row.SliceHashes = b.SliceHashes
-			}
-			liveBytes += b.Size
+	queued := false
+	for i, b := range pack.Blocks {
+		if moved, recodable := take(i, offset); moved {
+			liveBytes, queued = liveBytes+b.Size, queued || recodable && pack.Scheme.Data == 1
 		}
 		offset += b.Size
 	}
 	if liveBytes == 0 {
-		s.garbage.Early = append(s.garbage.Early, pack)
-		return
+		s.garbage.addEarly(pack)
+	} else {
+		s.addPack(pack, liveBytes, queued)
 	}
-	row := &pb.Pack{Pack: &blockpb.Pack{Id: pack.Id, Scheme: pack.Scheme, Size: pack.Size, Shards: pack.Shards}, LiveBytes: liveBytes}
-	if recodable {
+}
+
+// point makes a block's row, which it may not have yet, name a place in a new pack.
+func (s step) point(b *blockpb.Block, pack *blockpb.Pack, offset uint32) {
+	entry := s.blocks.entry(s.rows, b.Sha256)
+	if entry.row != nil {
+		s.blocks.noteMove(b, s.blocks.vacate(entry), entry.row.Offset, nameOf(pack.Id))
+	} else {
+		entry.row, entry.room.Size = &entry.room, b.Size
+	}
+	entry.row.Pack, entry.row.Offset, entry.changed = pack.Id, offset, true
+	if len(b.SliceHashes) > 0 {
+		entry.row.SliceHashes = b.SliceHashes
+	}
+}
+
+func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
+	entry := s.blocks.unreadPack(nameOf(pack.Id))
+	row, own := &entry.room.Pack, &entry.room.pack
+	own.Id, own.Scheme, own.Size, own.Shards = pack.Id, pack.Scheme, pack.Size, pack.Shards
+	if entry.row, row.Pack, row.LiveBytes = row, own, liveBytes; recodable {
 		row.RecodableMs = s.header.LoggedMs + 1
 		s.header.RecodableBytes += uint64(liveBytes)
 		s.header.RecodablePackBytes += uint64(pack.Size)
 	}
-	s.blocks.unreadPack(pack.Id).row = row
-	s.batch.Put(packKey(pack.Id), row)
-	s.batch.Put(contentsKey(row), &pb.Contents{Blocks: pack.Blocks})
+	s.savePack(entry.name, row)
+	contents := &s.blocks.contents.Contents
+	contents.Blocks = pack.Blocks
+	s.batch.Put(s.blocks.contentsKey(row), contents)
+	contents.Blocks = nil
 	s.addToLayout(pack)
-	if liveBytes < pack.Size {
-		s.batch.Put(sparseKey(row), &pb.Mark{})
-	}
+	s.reclassify(row, notSparse)
 	s.header.StoredBytes += uint64(liveBytes)
 	s.header.PackBytes += uint64(pack.Size)
 	s.header.RawBytes += rawBytes(pack)
 	if pack.Scheme.Parity == 0 {
 		s.header.UnprotectedPacks++
+	}
+}
+
+// reclassify moves a pack within the table of sparse packs, if it must.
+func (s step) reclassify(row *pb.Pack, before uint64) {
+	key := func(class uint64) []byte {
+		return s.blocks.keep(nameOf(row.Pack.Id).appendTo(binary.BigEndian.AppendUint64(s.blocks.newKey(tableSparse), class)))
+	}
+	if after := sparseClass(row); after != before {
+		if before != notSparse {
+			s.batch.Delete(key(before))
+		}
+		if after != notSparse {
+			s.batch.Put(key(after), &s.blocks.mark)
+		}
+	}
+}
+
+// savePack deletes a row that has nothing left to say.
+func (s step) savePack(name packName, row *pb.Pack) {
+	if namedShards(row) == nil && row.SlicedBytes == 0 {
+		s.batch.Delete(s.blocks.packKey(name))
+	} else {
+		s.batch.Put(s.blocks.packKey(name), row)
 	}
 }
 
@@ -136,9 +140,12 @@ func comparePacks(a, b *blockpb.PackId) int {
 
 func samePack(a, b *blockpb.PackId) bool { return comparePacks(a, b) == 0 }
 
-// shrink takes the bytes of some blocks out of their pack. A pack with no block loses its row.
+// shrink takes the bytes of some blocks out of their pack. One with no block keeps its shards only as a previous copy.
 func (s step) shrink(row *pb.Pack, blockBytes uint32) {
-	pack := row.Pack
+	pack, class := row.Pack, sparseClass(row)
+	if blockBytes == 0 {
+		return
+	}
 	if pack == nil || blockBytes > row.LiveBytes {
 		s.rows.Fail(fmt.Errorf("pack %v loses more than it had", pack.GetId()))
 		return
@@ -147,32 +154,28 @@ func (s step) shrink(row *pb.Pack, blockBytes uint32) {
 	if row.RecodableMs != 0 {
 		s.header.RecodableBytes -= uint64(blockBytes)
 	}
-	before := sparseKey(row)
 	row.LiveBytes -= blockBytes
-	if after := sparseKey(row); !bytes.Equal(before, after) {
-		if before != nil {
-			s.batch.Delete(before)
-		}
-		if after != nil {
-			s.batch.Put(after, &pb.Mark{})
-		}
-	}
-	if row.LiveBytes > 0 {
-		s.batch.Put(packKey(pack.Id), row)
+	if s.reclassify(row, class); row.LiveBytes > 0 {
 		return
 	}
-	s.batch.Delete(packKey(pack.Id))
-	s.batch.Delete(contentsKey(row))
+	s.batch.Delete(s.blocks.contentsKey(row))
 	s.removeFromLayout(pack)
 	s.header.PackBytes -= uint64(pack.Size)
 	s.header.RawBytes -= rawBytes(pack)
 	if pack.Scheme.GetParity() == 0 {
 		s.header.UnprotectedPacks--
 	}
+	if slices.ContainsFunc(pack.Shards, faulty) {
+		s.header.FaultyPacks--
+	}
 	if row.RecodableMs != 0 {
 		s.header.RecodablePackBytes -= uint64(pack.Size)
 	}
-	s.unname(pack.Id, pack.Shards, nil)
+	if row.Pack, row.RecodableMs = nil, 0; row.Holds > 0 {
+		row.Previous = pack
+	} else {
+		s.unname(pack.Id, pack.Shards, nil)
+	}
 }
 
 // enterCommit takes in a commit's packs. Where the namespace has a block already, the old copy gives way:
@@ -185,9 +188,12 @@ func (s step) enterCommit(commit *pb.Commit) {
 	}
 	auto := cmp.Or(commit.Protection, s.header.Settings.GetProtection()) == block.Auto
 	for _, pack := range commit.Packs {
-		s.enter(pack, func(_ *blockpb.Block, old *blockpb.Pack) bool {
-			return old == nil || s.stores.covers(pack.Scheme, old.Scheme) || !s.stores.whole(old)
-		}, func(*pb.Pack) bool { return auto })
+		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
+			if moved = s.takesOver(pack, pack.Blocks[i]); moved {
+				s.point(pack.Blocks[i], pack, offset)
+			}
+			return moved, auto
+		})
 		for _, b := range pack.Blocks {
 			ask(b)
 		}
@@ -202,37 +208,13 @@ func (s step) enterCommit(commit *pb.Commit) {
 	}
 }
 
-// swap is how upkeep moves blocks: by compare-and-swap, through the same gate (rule 6).
-func (s step) swap(swap *pb.Swap) *pb.Result {
-	if err := s.checkPacks(swap.GetPacks()); err != nil {
-		return failed(err)
+func (s step) takesOver(pack *blockpb.Pack, b *blockpb.Block) bool {
+	row := s.blocks.get(s.rows, b.Sha256)
+	if row == nil || samePack(row.Pack, pack.Id) {
+		return row == nil
 	}
-	from, i := map[*blockpb.Block]*blockpb.PackId{}, 0
-	for _, pack := range swap.GetPacks() {
-		for _, b := range pack.Blocks {
-			if i == len(swap.From) {
-				return failed(errs.New(errs.Invalid, "a swap must say where each block was read"))
-			}
-			from[b], i = swap.From[i], i+1
-		}
-	}
-	if refused := s.gate(swap.GetPacks(), func(pack *blockpb.Pack) (*block.Scheme, error) { return pack.Scheme, nil }); refused != nil {
-		return refused
-	}
-	s.blocks.expect(s.rows, swap.GetPacks())
-	result := &pb.Result{}
-	for _, pack := range swap.GetPacks() {
-		s.enter(pack, func(b *blockpb.Block, old *blockpb.Pack) bool {
-			moves := old != nil && samePack(old.Id, from[b]) && old.Scheme.Parity <= pack.Scheme.Parity && s.blocks.get(s.rows, b.Sha256).Size == b.Size
-			if moves && s.stores.exposes(old.Scheme, pack.Scheme) {
-				moves, result.HeldBack = false, true
-			}
-			return moves
-		}, func(old *pb.Pack) bool { return old.RecodableMs != 0 })
-		s.noteWeak(pack)
-	}
-	s.resumeStagedCommit(swap.From...)
-	return result
+	old := s.blocks.pack(s.rows, row.Pack).Pack
+	return old == nil || s.stores.covers(pack.Scheme, old.Scheme) || !s.stores.whole(old)
 }
 
 // resumeStagedCommit follows work on some packs. If a commit waits for one of them that is progress, and

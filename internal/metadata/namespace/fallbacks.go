@@ -2,11 +2,9 @@ package namespace
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -14,82 +12,31 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A pack can be lost after its stores have vouched for it and before its entry applies, and no earlier question excludes that.
-// So a pack that gives up a living block, to an upload or to a swap, stays as a fallback, whose shards are not garbage. The leader
-// ends that once the stores have read the new pack, after the entry. If they cannot, it moves the block again, from the fallback (rule 6).
+// These are the questions about previous copies, whichever level has made them.
 
-const (
-	// maxRelieved bounds the keys of one Relieve, and so a page of fallbacks.
-	maxRelieved      = 1000
-	fallbackKeyBytes = 1 + packIDBytes + 8
-)
-
-// addFallback writes a row for each ID that the pack's shards are named by, since a verdict has only the name to go by.
-func (s step) addFallback(pack *blockpb.Pack, moved []*blockpb.Place) {
-	if len(moved) == 0 {
+// eachCopyIn visits the previous copies that a row of the table has, each with the key that releases it.
+func (known *blockRows) eachCopyIn(rows *tables.Reader, cursor *tables.Cursor, visit func(key []byte, row *pb.Fallback)) {
+	if len(cursor.Key()) != movesKeyBytes {
+		row := &pb.Fallback{}
+		cursor.Read(row)
+		visit(bytes.Clone(cursor.Key()), row)
 		return
 	}
-	row := &pb.Fallback{Pack: &blockpb.Pack{Id: pack.GetId(), Scheme: pack.GetScheme(), Size: pack.GetSize(), Shards: pack.GetShards()}}
-	for _, place := range moved {
-		row.Pack.Blocks = append(row.Pack.Blocks, &blockpb.Block{Sha256: place.Block.Sha256, Size: place.Block.Size})
-		row.Offsets = append(row.Offsets, place.Offset)
-	}
-	for i, shard := range row.Pack.Shards {
-		id := cmp.Or(shard.Replacement, pack.Id)
-		if !slices.ContainsFunc(pack.Shards[:i], func(other *blockpb.Shard) bool { return samePack(cmp.Or(other.Replacement, pack.Id), id) }) {
-			s.batch.Put(binary.BigEndian.AppendUint64(idKey(tableFallbacks, id), s.index), row)
-			s.header.Fallbacks++
+	for i, row := range known.previousCopies(rows, readMoves(rows, cursor)) {
+		if row != nil {
+			visit(binary.BigEndian.AppendUint32(bytes.Clone(cursor.Key()), uint32(i)), row)
 		}
 	}
 }
 
-// relieve does nothing the second time, since a key names the entry that made it.
-func (s step) relieve(keys [][]byte) *pb.Result {
-	if len(keys) > maxRelieved || slices.ContainsFunc(keys, func(key []byte) bool { return len(key) != fallbackKeyBytes || key[0] != tableFallbacks }) {
-		return failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", maxRelieved))
-	}
-	for _, key := range keys {
-		row, living := &pb.Fallback{}, &pb.Pack{}
-		if !s.rows.Get(key, row) {
-			continue
-		}
-		s.batch.Delete(key)
-		s.header.Fallbacks--
-		pack, id := row.Pack, packOfKey(key[:1+packIDBytes])
-		s.rows.Get(packKey(pack.GetId()), living)
-		s.addGarbage(pack.GetId(), slices.DeleteFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
-			return !samePack(cmp.Or(shard.Replacement, pack.Id), id) || placeOf(living.Pack, block.NameOf(0, pack, shard)) >= 0
-		}))
-	}
-	return &pb.Result{}
+func readMoves(rows *tables.Reader, cursor *tables.Cursor) *pb.Moves {
+	moves := &pb.Moves{}
+	cursor.Read(moves)
+	checkMoves(rows, moves)
+	return moves
 }
 
-// fallbackFinder reads the rows once for neighbouring shards of one ID.
-type fallbackFinder struct {
-	rows   *tables.Reader
-	header *pb.Header
-	id     *blockpb.PackId
-	packs  []*blockpb.Pack
-}
-
-func (f *fallbackFinder) keeps(name block.ShardName) bool {
-	if f.header.Fallbacks == 0 {
-		return false
-	}
-	if id := idOf(name); f.id == nil || !samePack(id, f.id) {
-		f.id, f.packs = id, nil
-		cursor := f.rows.ScanPrefix(idKey(tableFallbacks, id))
-		defer cursor.Close()
-		for ; cursor.Valid(); cursor.Next() {
-			row := &pb.Fallback{}
-			cursor.Read(row)
-			f.packs = append(f.packs, row.Pack)
-		}
-	}
-	return slices.ContainsFunc(f.packs, func(pack *blockpb.Pack) bool { return placeOf(pack, name) >= 0 })
-}
-
-// eachFallback visits each once, although one that has been repaired has several rows.
+// eachFallback visits each once, although at level 0 one that has been repaired has several rows.
 func eachFallback(rows *tables.Reader, visit func(*pb.Fallback)) {
 	type made struct {
 		pack  packName
@@ -99,12 +46,13 @@ func eachFallback(rows *tables.Reader, visit func(*pb.Fallback)) {
 	cursor := rows.ScanPrefix(tableKey(tableFallbacks))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
-		row := &pb.Fallback{}
-		cursor.Read(row)
-		if this := (made{nameOf(row.Pack.GetId()), string(cursor.Key()[1+packIDBytes:])}); !seen[this] {
-			seen[this] = true
-			visit(row)
-		}
+		entry := string(cursor.Key()[max(0, len(cursor.Key())-8):])
+		new(blockRows).eachCopyIn(rows, cursor, func(_ []byte, row *pb.Fallback) {
+			if this := (made{nameOf(row.Pack.GetId()), entry}); !seen[this] {
+				seen[this] = true
+				visit(row)
+			}
+		})
 	}
 }
 
@@ -175,36 +123,80 @@ func countHeldFallbacks(rows *tables.Reader, counted *pb.Counted, holder uint32,
 	})
 }
 
-// fallbacks takes whole rows, until their blocks are many, or the packs that have those now are large.
-// It passes over those that have no such shard.
+// fallbackPage is a page of previous copies in the making.
+type fallbackPage struct {
+	*surveyor
+	page       *pb.Fallbacks
+	successors map[packName]uint32
+	// count is of the blocks that have been looked up, and of the packs in brief lists.
+	count int
+}
+
+// fallbacks takes previous copies until their blocks are many, or the packs that have those now are large.
+// It passes over those that have no such shard, unless it is brief.
 func (s *surveyor) fallbacks(settings *varvepb.Settings, such func(*blockpb.Shard) bool) *pb.Fallbacks {
-	page, successors, blocks := &pb.Fallbacks{Settings: settings}, map[packName]uint32{}, 0
-	cursor := s.rows.Scan(textKey(tableFallbacks, s.Fallbacks), tables.After(tableKey(tableFallbacks)))
+	p, from := &fallbackPage{surveyor: s, page: &pb.Fallbacks{Settings: settings}, successors: map[packName]uint32{}}, textKey(tableFallbacks, s.Fallbacks)
+	firstRow := from
+	if len(from) == previousKeyBytes {
+		firstRow = from[:movesKeyBytes]
+	}
+	cursor := s.rows.Scan(firstRow, tables.After(tableKey(tableFallbacks)))
 	defer cursor.Close()
-	for ; cursor.Valid(); cursor.Next() {
-		if len(page.Found) == maxRelieved || blocks >= maxSurveyed || s.bytes > s.MostBytes {
-			page.Next = bytes.Clone(cursor.Key()[1:])
-			break
-		}
-		row, found := &pb.Fallback{}, &pb.Fallbacks_Found{Key: bytes.Clone(cursor.Key())}
-		if cursor.Read(row); !slices.ContainsFunc(row.Pack.GetShards(), such) {
+	for ; cursor.Valid() && p.hasRoom(cursor.Key()); cursor.Next() {
+		if s.Brief && len(cursor.Key()) == movesKeyBytes && p.addBrief(cursor.Key(), readMoves(s.rows, cursor)) {
 			continue
 		}
-		layout := withoutBlocks(row.Pack)
-		for i, b := range row.Pack.GetBlocks() {
-			at := s.known.get(s.rows, b.Sha256)
-			if blocks++; at == nil {
-				continue
+		s.known.eachCopyIn(s.rows, cursor, func(key []byte, row *pb.Fallback) {
+			listed := len(key) == previousKeyBytes && bytes.Compare(key, from) < 0
+			if !listed && slices.ContainsFunc(row.Pack.GetShards(), such) && p.hasRoom(key) {
+				p.addCopy(key, row)
 			}
-			successor, known := successors[nameOf(at.Pack)]
-			if !known {
-				pack := readPack(s.rows, at.Pack).Pack
-				successor, page.Successors, s.bytes = uint32(len(page.Successors)), append(page.Successors, pack), s.bytes+uint64(pack.GetSize())
-				successors[nameOf(at.Pack)] = successor
-			}
-			found.Places, found.Successors = append(found.Places, &blockpb.Place{Block: b, Pack: layout, Offset: row.Offsets[i]}), append(found.Successors, successor)
-		}
-		page.Found = append(page.Found, found)
+		})
 	}
-	return page
+	return p.page
+}
+
+// hasRoom ends the page before a key if it is full.
+func (p *fallbackPage) hasRoom(key []byte) bool {
+	if p.page.Next == nil && (len(p.page.Found) == maxRelieved || p.count >= maxSurveyed || p.bytes > p.MostBytes) {
+		p.page.Next = bytes.Clone(key[1:])
+	}
+	return p.page.Next == nil
+}
+
+// addBrief names the packs that an entry has moved blocks to, if they all still have some. A block that has left one of them
+// since has that as its previous copy in turn, so it is enough if they read.
+func (p *fallbackPage) addBrief(key []byte, moves *pb.Moves) bool {
+	for id := range slices.Chunk(moves.Successors, packIDBytes) {
+		if p.known.findPack(p.rows, parsePackName(id)).row.GetPack() == nil {
+			return false
+		}
+	}
+	found := &pb.Fallbacks_Found{Key: bytes.Clone(key)}
+	for id := range slices.Chunk(moves.Successors, packIDBytes) {
+		found.Successors = append(found.Successors, p.successor(parsePackName(id)))
+	}
+	p.page.Found, p.count = append(p.page.Found, found), p.count+len(moves.Packs)/packIDBytes
+	return true
+}
+
+func (p *fallbackPage) addCopy(key []byte, row *pb.Fallback) {
+	found, layout := &pb.Fallbacks_Found{Key: key}, withoutBlocks(row.Pack)
+	for i, b := range row.Pack.GetBlocks() {
+		if at := p.known.get(p.rows, b.Sha256); at != nil {
+			found.Places = append(found.Places, &blockpb.Place{Block: b, Pack: layout, Offset: row.Offsets[i]})
+			found.Successors = append(found.Successors, p.successor(nameOf(at.Pack)))
+		}
+	}
+	p.page.Found, p.count = append(p.page.Found, found), p.count+len(row.Pack.GetBlocks())
+}
+
+func (p *fallbackPage) successor(name packName) uint32 {
+	i, known := p.successors[name]
+	if !known {
+		pack := p.known.namedPack(p.rows, name).Pack
+		i, p.page.Successors, p.bytes = uint32(len(p.page.Successors)), append(p.page.Successors, pack), p.bytes+uint64(pack.GetSize())
+		p.successors[name] = i
+	}
+	return i
 }

@@ -76,8 +76,10 @@ func (w *twins) packs() (packs []*blockpb.Pack) {
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		row, contents := &pb.Pack{}, &pb.Contents{}
-		cursor.Read(row)
-		w.rows().Get(contentsKey(row), contents)
+		if cursor.Read(row); row.Pack == nil {
+			continue
+		}
+		w.rows().Get(appendContentsKey(nil, row), contents)
 		row.Pack.Blocks = contents.Blocks
 		packs = append(packs, row.Pack)
 	}

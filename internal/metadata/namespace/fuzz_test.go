@@ -267,6 +267,8 @@ func rowOf(key []byte) fuzztest.Message {
 	switch {
 	case key[0] == tableVersions && len(key) > numberedBytes && !isHistory(key):
 		return &pb.Changed{}
+	case key[0] == tableFallbacks && len(key) == movesKeyBytes:
+		return &pb.Moves{}
 	case row == nil:
 		return &pb.Mark{}
 	}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -16,12 +17,35 @@ const MaxJudged = 4096
 
 // Garbage is what some entries have let go. It says where to look, and a Judge gives the proof (rule 5).
 type Garbage struct {
-	// Packs have the shards that rows have ceased to name, after their leases had ended.
-	Packs []*blockpb.Pack
-	// Early packs have died, or failed to enter, under leases that may be open. They may yet enter.
-	Early []*blockpb.Pack
+	// Dropped are the shards that rows have ceased to name, after their leases had ended.
+	Dropped []Shard
+	// Early ones have died, or failed to enter, under leases that may be open. They may yet enter.
+	Early []Shard
 	// Ended are leases that shards may have been written under.
 	Ended []uint64
+}
+
+// Shard is one on some disk. Its name lacks the namespace.
+type Shard struct {
+	Name              block.ShardName
+	Node, Incarnation uint32
+}
+
+func shardOf(id *blockpb.PackId, shard *blockpb.Shard) Shard {
+	return Shard{block.NameShard(0, cmp.Or(shard.GetReplacement(), id), shard.GetSend()), shard.GetNode(), shard.GetIncarnation()}
+}
+
+func appendShards(to []Shard, id *blockpb.PackId, shards []*blockpb.Shard) []Shard {
+	for _, shard := range shards {
+		to = append(to, shardOf(id, shard))
+	}
+	return to
+}
+
+func (g *Garbage) addEarly(packs ...*blockpb.Pack) {
+	for _, pack := range packs {
+		g.Early = appendShards(g.Early, pack.GetId(), pack.GetShards())
+	}
 }
 
 // TakeGarbage returns what has been let go since the last call.
@@ -37,8 +61,8 @@ func judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 	if len(names)%block.ShardNameBytes != 0 || len(names) > MaxJudged*block.ShardNameBytes {
 		return nil, errs.New(errs.Invalid, "a verdict is given on at most %d whole names", MaxJudged)
 	}
-	var verdicts []pb.Verdict
-	ended, shards, fallbacks := map[uint64]bool{}, shardFinder{rows: rows}, fallbackFinder{rows: rows, header: h}
+	verdicts := make([]pb.Verdict, 0, len(names)/block.ShardNameBytes)
+	ended, shards, fallbacks := map[uint64]bool{}, &shardFinder{rows: rows}, fallbackFinder{rows: rows, header: h}
 	for encoded := range slices.Chunk(names, block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
 		if _, known := ended[name.Lease]; !known {
@@ -61,47 +85,51 @@ func findShard(rows *tables.Reader, name block.ShardName) (*pb.Pack, *blockpb.Sh
 	return (&shardFinder{rows: rows}).find(name)
 }
 
-// idOf returns the ID, of a pack or a replacement, that a shard is named by.
-func idOf(name block.ShardName) *blockpb.PackId {
-	return &blockpb.PackId{Lease: name.Lease, Writer: name.Writer, Number: name.Serial / block.MaxSends}
+// packNameOf returns the ID, of a pack or a replacement, that a shard is named by.
+func packNameOf(name block.ShardName) packName {
+	return packName{name.Lease, name.Writer, name.Serial / block.MaxSends}
 }
 
-// shardFinder reads the rows once for neighbouring shards of one ID.
+// shardFinder reads the rows once for neighbouring shards of one ID. What it finds is good until the next call.
 type shardFinder struct {
 	rows *tables.Reader
-	id   *blockpb.PackId
+	name packName
+	key  []byte
 	// own is the row of the pack with that ID, and host that of the pack which repair gave shards of that ID.
-	own, host *pb.Pack
+	own    packRoom
+	host   *pb.Pack
+	hostID blockpb.PackId
+	// sought says that the host has been looked for.
+	sought bool
 }
 
 func (f *shardFinder) find(name block.ShardName) (*pb.Pack, *blockpb.Shard) {
-	if id := idOf(name); f.id == nil || !samePack(id, f.id) {
-		f.id, f.own, f.host = id, &pb.Pack{}, nil
-		f.rows.Get(packKey(id), f.own)
+	if id := packNameOf(name); f.key == nil || id != f.name {
+		f.name, f.key, f.own, f.host, f.sought = id, id.appendTo(append(f.key[:0], tablePacks)), packRoom{}, nil, false
+		f.rows.Get(f.key, &f.own)
 	}
-	if place := placeOf(f.own.Pack, name); place >= 0 {
-		return f.own, f.own.Pack.Shards[place]
+	if place := placeOf(namedShards(&f.own.Pack), name); place >= 0 {
+		return &f.own.Pack, namedShards(&f.own.Pack).Shards[place]
 	}
-	if f.host == nil {
-		f.host = &pb.Pack{}
-		if host := (&blockpb.PackId{}); f.rows.Get(idKey(tableReplacements, f.id), host) {
-			f.host = readPack(f.rows, host)
+	if !f.sought {
+		if f.key[0], f.sought = tableReplacements, true; f.rows.Get(f.key, packName{}.into(&f.hostID)) {
+			f.host = readPack(f.rows, &f.hostID)
 		}
 	}
-	if place := placeOf(f.host.Pack, name); place >= 0 {
-		return f.host, f.host.Pack.Shards[place]
+	if place := placeOf(namedShards(f.host), name); place >= 0 {
+		return f.host, namedShards(f.host).Shards[place]
 	}
 	return nil, nil
 }
 
-// PacksUnder yields the packs that were written under a lease, and have rows.
+// PacksUnder yields the packs that were written under a lease, and whose shards have rows. Each is good until the next.
 func PacksUnder(rows *tables.Reader, lease uint64) iter.Seq[*blockpb.Pack] {
 	return func(yield func(*blockpb.Pack) bool) {
 		packs := rows.ScanPrefix(numberKey(tablePacks, lease))
 		defer packs.Close()
-		for ; packs.Valid(); packs.Next() {
-			row := &pb.Pack{}
-			if packs.Read(row); !yield(row.Pack) {
+		for row := (&packRoom{}); packs.Valid(); packs.Next() {
+			*row = packRoom{}
+			if packs.Read(row); namedShards(&row.Pack) != nil && !yield(namedShards(&row.Pack)) {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -34,7 +35,7 @@ const (
 	// Repair and re-coding. What the loss of a node calls for has no table: Inspect derives it from the layouts.
 	tableReplacements = 'w' // a replacement's lease, writer, number → the PackId of the pack that has shards of that name
 	tableRecodable    = 'R' // logged time of entry plus 1, lease, writer, number → Contents
-	tableFallbacks    = 'F' // the lease, writer, number in some shards' names, entry → Fallback
+	tableFallbacks    = 'F' // entry → Moves; from level 0: the lease, writer, number in some shards' names, entry → Fallback
 
 	// Leases and transactions.
 	tableLeases  = 'l' // ID → Lease
@@ -117,26 +118,29 @@ func idKey(table byte, id *blockpb.PackId) []byte {
 
 func packKey(id *blockpb.PackId) []byte { return idKey(tablePacks, id) }
 
-// contentsKey is the pack's place in the queue if it waits to be re-coded, which saves a row.
-func contentsKey(row *pb.Pack) []byte {
-	id := row.Pack.GetId()
+// appendContentsKey gives the pack's place in the queue if it waits to be re-coded, which saves a row.
+func appendContentsKey(key []byte, row *pb.Pack) []byte {
 	if row.RecodableMs != 0 {
-		return numberKey(tableRecodable, row.RecodableMs, id.GetLease(), id.GetWriter(), id.GetNumber())
+		key = binary.BigEndian.AppendUint64(append(key, tableRecodable), row.RecodableMs)
+	} else {
+		key = append(key, tableContents)
 	}
-	return idKey(tableContents, id)
+	return nameOf(row.Pack.GetId()).appendTo(key)
 }
 
 // sparseRecodable sets apart the sparse packs that wait to be re-coded, so that compaction need not step over them.
 const sparseRecodable = 16
 
-// sparseKey sorts the emptiest packs first, and is nil for one that is full or empty. The sixteenths are rounded up to
-// 0, 1, 3, 7 or 15, so the key changes only when the live bytes have halved.
-func sparseKey(row *pb.Pack) []byte {
+// notSparse is the class of a pack that is full or empty.
+const notSparse = math.MaxUint64
+
+// sparseClass sorts the emptiest packs first. The sixteenths are rounded up to 0, 1, 3, 7 or 15, so it changes only when the
+// live bytes have halved.
+func sparseClass(row *pb.Pack) uint64 {
 	if row.LiveBytes == 0 || row.LiveBytes >= row.Pack.GetSize() {
-		return nil
+		return notSparse
 	}
-	id, sixteenths := row.Pack.GetId(), uint64(1)<<bits.Len64(16*uint64(row.LiveBytes)/uint64(row.Pack.GetSize()))-1
-	return numberKey(tableSparse, sixteenths+sparseRecodable*min(1, row.RecodableMs), id.GetLease(), id.GetWriter(), id.GetNumber())
+	return uint64(1)<<bits.Len64(16*uint64(row.LiveBytes)/uint64(row.Pack.GetSize())) - 1 + sparseRecodable*min(1, row.RecodableMs)
 }
 
 // packOfKey returns the ID that a key ends with.

@@ -21,13 +21,14 @@ import (
 const packIDBytes = 3 * 8
 
 // layoutKey is varints: the scheme, and then each disk's node and its incarnation, doubled, plus 1 if the shard is faulty.
-func layoutKey(pack *blockpb.Pack) []byte {
+func layoutKey(pack *blockpb.Pack) []byte { return appendLayout(tableKey(tableLayouts), pack) }
+
+func appendLayout(key []byte, pack *blockpb.Pack) []byte {
 	var room [usualShards]*blockpb.Shard
 	shards := append(room[:0], pack.GetShards()...)
 	slices.SortFunc(shards, func(a, b *blockpb.Shard) int {
 		return cmp.Or(cmp.Compare(a.GetNode(), b.GetNode()), cmp.Compare(a.GetIncarnation(), b.GetIncarnation()))
 	})
-	key := append(make([]byte, 0, 4+3*len(shards)+packIDBytes), tableLayouts)
 	key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(pack.GetScheme().GetData())), uint64(pack.GetScheme().GetParity()))
 	for _, shard := range shards {
 		disk := 2 * uint64(shard.GetIncarnation())
@@ -42,28 +43,30 @@ func layoutKey(pack *blockpb.Pack) []byte {
 // memberKey turns a layout's key, in place, into that of one of its packs. A lane's packs lie together, since one store rebuilds them.
 func memberKey(layoutKey []byte, id *blockpb.PackId) []byte {
 	layoutKey[0] = tableMembers
-	key := append(layoutKey, byte(block.Lane(id)))
-	for _, number := range [...]uint64{id.GetLease(), id.GetWriter(), id.GetNumber()} {
-		key = binary.BigEndian.AppendUint64(key, number)
-	}
-	return key
+	return nameOf(id).appendTo(append(layoutKey, byte(block.Lane(id))))
+}
+
+// layoutOf returns a pack's key in the table of layouts, and an empty row. Both are good until the next key is made.
+func (known *blockRows) layoutOf(pack *blockpb.Pack) ([]byte, *pb.Layout) {
+	known.layout.Packs, known.layout.ShardBytes = 0, 0
+	return known.keep(appendLayout(known.newKey(tableLayouts), pack)), &known.layout
 }
 
 // addToLayout follows the writing of a pack's row with new shards, or new marks on them.
 func (s step) addToLayout(pack *blockpb.Pack) {
-	key, row := layoutKey(pack), &pb.Layout{}
+	key, row := s.blocks.layoutOf(pack)
 	if !s.rows.Get(key, row) {
 		s.countLayout(pack, 1)
 	}
 	row.Packs++
 	row.ShardBytes += uint64(block.ShardBytes(pack.Scheme, int(pack.Size)))
 	s.batch.Put(key, row)
-	s.batch.Put(memberKey(key, pack.Id), &pb.Mark{})
+	s.batch.Put(memberKey(key, pack.Id), &s.blocks.mark)
 }
 
 // removeFromLayout takes the pack as it was when it was added.
 func (s step) removeFromLayout(pack *blockpb.Pack) {
-	key, row := layoutKey(pack), &pb.Layout{}
+	key, row := s.blocks.layoutOf(pack)
 	if !s.rows.Get(key, row) {
 		s.rows.Fail(fmt.Errorf("the layout of pack %v has no row", pack.Id))
 		return

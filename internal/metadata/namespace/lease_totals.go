@@ -180,13 +180,18 @@ func (t *totals) ofHolder(name string) holderTotals {
 	return holderTotals{}
 }
 
-func (t *totals) counts() *pb.OpenCounts {
-	return &pb.OpenCounts{Transactions: t.holds + t.writers - t.branches, Branches: t.branches, StagedBytes: t.jobs.bytes}
+func (t *totals) counts() *pb.OpenCounts { return t.countInto(&pb.OpenCounts{}) }
+
+func (t *totals) countInto(open *pb.OpenCounts) *pb.OpenCounts {
+	open.Transactions, open.Branches, open.StagedBytes = t.holds+t.writers-t.branches, t.branches, t.jobs.bytes
+	return open
 }
 
 // countOpen ends every entry, so that the header does not depend on how entries are batched.
 func (s step) countOpen() {
-	if s.header.Level >= level.One {
+	if s.header.Open != nil {
+		s.leases.countInto(s.header.Open)
+	} else if s.header.Level >= level.One {
 		s.header.Open = s.leases.counts()
 	}
 }

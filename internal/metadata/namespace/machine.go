@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
-	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -188,6 +187,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 		s.takeUpOldRaises()
 		s.header.Level = entry.Level
 	}
+	s.blocks.levelZero = s.header.Level == level.Zero
 	s.passTime(entry)
 	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	s.recheckRaises()
@@ -195,7 +195,6 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 		s.halvings = int(min(entry.Halvings, MaxHalvings))
 	}
 	started := s.budget().used()
-	defer m.garbage.cloneBeyond(m.garbage)
 	var result *pb.Result
 	if command.Request != nil {
 		result = s.once(command)
@@ -206,10 +205,10 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	s.saveHistory()
 	s.tendLeases(command, result)
 	if result.Error != nil {
-		s.garbage.Early = append(s.garbage.Early, command.GetCommit().GetPacks()...)
+		s.garbage.addEarly(command.GetCommit().GetPacks()...)
 	}
-	// A swap is long enough as it is, and makes nothing to collect.
-	if command.GetAdvance() == nil && command.GetSwap() == nil {
+	// A swap or a release is long enough as it is, and makes nothing to collect.
+	if command.GetAdvance() == nil && command.GetSwap() == nil && (command.GetRelieve() == nil || s.header.Level == level.Zero) {
 		s.payDebt(s.budget().used() - started)
 	}
 	s.saveBlocks()
@@ -223,16 +222,6 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 
 // AppliedPiece reports whether the last entry did a piece of large work, and nothing else that takes long.
 func (m *Machine) AppliedPiece() bool { return m.wasPiece }
-
-// cloneBeyond ends an entry, whose packs lie in its scratch.
-func (g *Garbage) cloneBeyond(before Garbage) {
-	for _, added := range [...][]*blockpb.Pack{g.Packs[len(before.Packs):], g.Early[len(before.Early):]} {
-		for i, pack := range added {
-			added[i] = withoutBlocks(pack).CloneVT()
-			added[i].PassedOver = pack.PassedOver
-		}
-	}
-}
 
 // Finish writes the rows that are kept in memory. Call it before each batch commits.
 func (m *Machine) Finish(batch *tables.Batch) {
@@ -332,7 +321,7 @@ func (s step) budget() budget {
 }
 
 // used counts in what it will cost to save the block rows.
-func (b budget) used() int { return b.rows.Work() + 4*len(b.blocks.touched) }
+func (b budget) used() int { return b.rows.Work() + 4*b.blocks.touched() }
 
 func (b budget) spent() bool { return b.used() >= b.until }
 

@@ -102,6 +102,9 @@ func awaitsZones(rows *tables.Reader, h *pb.Header, stores *stores) bool {
 // strongerInPass is stronger for the leader's pass, which also takes the queued copies that are older than the settings. A re-coding
 // of those into the stripe of that time may be on its way, and nothing would follow it if it arrived after the pass.
 func strongerInPass(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+	if row.Pack == nil {
+		return nil
+	}
 	owed := stronger(h, stores, row, blockBytes)
 	if owed == nil && row.RecodableMs != 0 && row.Pack.GetId().GetLease() < h.SettingsIndex {
 		return stronger(h, stores, &pb.Pack{Pack: row.Pack}, blockBytes)

@@ -49,13 +49,14 @@ func (q query) allPacks(from *blockpb.PackId) *pb.References {
 	page, packs := &pb.References{}, q.rows.Scan(packKey(from), tables.After(tableKey(tablePacks)))
 	defer packs.Close()
 	for ; packs.Valid(); packs.Next() {
-		if page.More = len(page.Packs) == maxPagePacks; page.More {
+		if page.More = len(page.Packs) == maxPagePacks || q.rows.Work() > maxPageWork; page.More {
 			page.FromPack = packOfKey(packs.Key())
 			break
 		}
 		row := &pb.Pack{}
-		packs.Read(row)
-		page.Packs, page.Paths = append(page.Packs, row.Pack), append(page.Paths, "")
+		if packs.Read(row); row.Pack != nil {
+			page.Packs, page.Paths = append(page.Packs, row.Pack), append(page.Paths, "")
+		}
 	}
 	return page
 }
@@ -228,7 +229,8 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 			return true
 		}
 		row := p.known.get(p.rows, file.Blocks[i].Sha256)
-		if row != nil && p.known.unreadPack(row.Pack).row == nil {
+		if row != nil && !p.known.unreadPack(nameOf(row.Pack)).examined {
+			p.known.unreadPack(nameOf(row.Pack)).examined = true
 			name, _, _ := strings.Cut(path, "\x00") // See addVersions.
 			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, name)
 		}
@@ -239,7 +241,7 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 // hasRoom ends the page before a block if it is full. A page always gets past the file or the block that it begins at.
 func (p *referencePage) hasRoom(path string, block int) bool {
 	moved := path != p.from || block > int(p.fromBlock) || p.ChangesDone > 0
-	if p.More = moved && (len(p.Packs) >= maxPagePacks || len(p.known.touched) > maxPageBlocks || spent(p.rows)); p.More {
+	if p.More = moved && (len(p.Packs) >= maxPagePacks || p.known.touched() > maxPageBlocks || spent(p.rows)); p.More {
 		p.From, p.FromBlock = path, uint32(block)
 	}
 	return !p.More

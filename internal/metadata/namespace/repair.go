@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -37,7 +36,7 @@ func (s step) replace(replacement *pb.Replacement) error {
 		return errors.New("the replacement is malformed")
 	}
 	row := &pb.Pack{}
-	if !s.rows.Get(packKey(replacement.Pack), row) {
+	if s.rows.Get(packKey(replacement.Pack), row); row.Pack == nil {
 		return errors.New("the pack is gone")
 	}
 	pack, id := row.Pack, replacement.New[0].Replacement
@@ -65,6 +64,9 @@ func (s step) replace(replacement *pb.Replacement) error {
 	}
 
 	s.spend(id.Lease, bytes)
+	if slices.ContainsFunc(before, faulty) && !slices.ContainsFunc(after, faulty) {
+		s.header.FaultyPacks--
+	}
 	s.removeFromLayout(pack)
 	pack.Shards = after
 	s.addToLayout(pack)
@@ -89,9 +91,6 @@ func wellFormedReplacement(replacement *pb.Replacement) bool {
 
 // unname follows a pack's row ceasing to name some shards, while it keeps others.
 func (s step) unname(id *blockpb.PackId, dropped, kept []*blockpb.Shard) {
-	if slices.ContainsFunc(dropped, faulty) && !slices.ContainsFunc(kept, faulty) {
-		s.header.FaultyPacks--
-	}
 	for _, shard := range dropped {
 		sibling := func(other *blockpb.Shard) bool {
 			return other.Replacement != nil && samePack(other.Replacement, shard.Replacement)
@@ -105,18 +104,15 @@ func (s step) unname(id *blockpb.PackId, dropped, kept []*blockpb.Shard) {
 
 // addGarbage makes garbage of some shards that their pack's row does not name, unless a fallback keeps them.
 func (s step) addGarbage(id *blockpb.PackId, shards []*blockpb.Shard) {
-	garbage, fallbacks := &blockpb.Pack{Id: id, Shards: make([]*blockpb.Shard, 0, len(shards))}, fallbackFinder{rows: s.rows, header: s.header}
-	for _, shard := range shards {
-		switch {
-		case fallbacks.keeps(block.NameOf(0, garbage, shard)):
-		case s.leases.open[cmp.Or(shard.Replacement, id).Lease] == nil:
-			garbage.Shards = append(garbage.Shards, shard)
+	fallbacks := fallbackFinder{rows: s.rows, header: s.header}
+	for _, each := range shards {
+		switch shard := shardOf(id, each); {
+		case fallbacks.keeps(shard.Name):
+		case s.leases.open[shard.Name.Lease] == nil:
+			s.garbage.Dropped = append(s.garbage.Dropped, shard)
 		default:
-			s.garbage.Early = append(s.garbage.Early, &blockpb.Pack{Id: cmp.Or(shard.Replacement, id), Shards: []*blockpb.Shard{shard}})
+			s.garbage.Early = append(s.garbage.Early, shard)
 		}
-	}
-	if len(garbage.Shards) > 0 {
-		s.garbage.Packs = append(s.garbage.Packs, garbage)
 	}
 }
 
@@ -135,7 +131,7 @@ func (s step) report(names []byte) *pb.Result {
 	for encoded := range slices.Chunk(names, block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
 		row, shard := findShard(s.rows, name)
-		if row == nil || s.stores.lost(shard) {
+		if row.GetPack() == nil || s.stores.lost(shard) {
 			continue
 		}
 		if !slices.ContainsFunc(row.Pack.Shards, faulty) {

@@ -60,6 +60,9 @@ func (s *sim) packHolding(b *blockpb.Block) *blockpb.Pack {
 	if s.batch.Get(textKey(tableBlocks, b.Sha256), row) {
 		s.batch.Get(packKey(row.Pack), pack)
 	}
+	if stripe, _, sliced := followSlices(pack.Slices, row.Offset); sliced {
+		pack, s.reached["sliced"] = readPack(&s.batch.Reader, stripe.into(&blockpb.PackId{})), true
+	}
 	return pack.Pack
 }
 
@@ -183,15 +186,15 @@ func (s *sim) rewriteSome() {
 func (s *sim) relieving(mostBytes uint64) *pb.Command {
 	r, relieve := s.read(), &pb.Relieve{}
 	defer r.rows.Close()
-	for _, found := range r.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Fallbacks: []byte{}, MostBytes: mostBytes}}}, "").Fallbacks.Found {
+	for _, found := range r.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Fallbacks: []byte{}, MostBytes: mostBytes, Brief: s.index()%4 == 0}}}, "").Fallbacks.Found {
 		for _, place := range found.Places {
-			// A pack that has been repaired has a row for each ID in its shards' names, and the others may have ended.
+			// At level 0 a pack that has been repaired has a row for each ID in its shards' names, and the others may have ended.
 			own := place.CloneVT()
 			own.Pack.Shards = slices.DeleteFunc(own.Pack.Shards, func(shard *blockpb.Shard) bool {
-				return !bytes.HasPrefix(found.Key, idKey(tableFallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
+				return len(found.Key) == fallbackKeyBytes && !bytes.HasPrefix(found.Key, idKey(tableFallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
 			})
 			s.checkOnDisks(own)
-			s.reachIf(len(own.Pack.Shards) < len(place.Pack.Shards), "fallback was repaired")
+			s.reachIf(slices.ContainsFunc(place.Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil }), "fallback was repaired")
 		}
 		relieve.Keys = append(relieve.Keys, found.Key)
 	}
@@ -209,11 +212,10 @@ func (s *sim) relieveSome() {
 	}
 }
 
-func (s *sim) orderGarbage(packs []*blockpb.Pack) {
-	for _, pack := range packs {
-		for _, shard := range pack.Shards {
-			s.order(block.NameOf(s.group, pack, shard))
-		}
+func (s *sim) orderGarbage(shards []Shard) {
+	for _, shard := range shards {
+		shard.Name.Namespace = s.group
+		s.order(shard.Name)
 		s.reached["erase by garbage"] = true
 	}
 }
@@ -288,7 +290,9 @@ func (s *sim) checkRows() {
 	})
 	s.eachRow(tablePacks, func(row *tables.Cursor) {
 		p := &pb.Pack{}
-		row.Read(p)
+		if row.Read(p); p.Pack == nil {
+			return
+		}
 		live, packed = live+uint64(p.LiveBytes), packed+uint64(p.Pack.Size)
 		recodable += uint64(p.LiveBytes) * min(1, p.RecodableMs)
 		raw += uint64(len(p.Pack.Shards) * block.ShardBytes(p.Pack.Scheme, int(p.Pack.Size)))
@@ -411,10 +415,14 @@ func (s *sim) checkNothingRemains() {
 	s.checkAll()
 	head, references, shards := s.history[s.newest()], map[string]uint64{}, map[string]int{}
 	replacements, recodable, layouts := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	packRows := map[packName]bool{}
 	for _, file := range head.files {
 		for _, b := range file.blocks {
 			pack := s.packHolding(b)
 			references[string(b.Sha256)]++
+			row := &pb.Block{}
+			s.batch.Get(textKey(tableBlocks, b.Sha256), row)
+			packRows[nameOf(row.Pack)], packRows[nameOf(pack.Id)] = true, true
 			shards[string(packKey(pack.Id))], layouts[string(layoutKey(pack))] = len(pack.Shards), true
 			for _, shard := range pack.Shards {
 				if shard.Replacement != nil {
@@ -428,7 +436,7 @@ func (s *sim) checkNothingRemains() {
 	}
 	want := map[byte]int{
 		tableHeader: 1, tableStores: simNodes, tableFiles: len(head.files), tableVersions: int(min(1, s.newest())) + len(head.changed) - len(readVersion(&s.batch.Reader, s.newest()).GetListed()),
-		tableBlocks: len(references), tablePacks: len(shards), tableContents: len(shards) - len(recodable), tableSnapshots: len(s.removedSnapshots),
+		tableBlocks: len(references), tablePacks: len(packRows), tableContents: len(shards) - len(recodable), tableSnapshots: len(s.removedSnapshots),
 		tableSlowOutcomes: s.eachRow(tableSlowOutcomes, nil), tableReplacements: len(replacements), tableRecodable: len(recodable),
 		tableLayouts: len(layouts), tableMembers: len(shards),
 	}

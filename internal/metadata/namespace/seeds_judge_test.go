@@ -250,7 +250,7 @@ func (s *sim) foreseeGate(commit *pb.Commit, held map[string]bool) (g gateForeca
 	}
 	uploaded := map[string]bool{}
 	for _, pack := range commit.Packs {
-		g.mustRefuse = g.mustRefuse || !s.gatewayLeases[pack.Id.Lease] || !s.isWhole(pack)
+		g.mustRefuse = g.mustRefuse || !s.gatewayLeases[pack.Id.Lease] || !s.isWhole(pack) || s.batch.Get(packKey(pack.Id), &pb.Pack{})
 		for _, b := range pack.Blocks {
 			uploaded[string(b.Sha256)] = true
 			old, owed := s.packHolding(b), simScheme(commit.Protection, b)
@@ -261,7 +261,7 @@ func (s *sim) foreseeGate(commit *pb.Commit, held map[string]bool) (g gateForeca
 			s.reachIf(pack.Scheme.Parity < owed.Parity, "pack too weak")
 			// Its gateway may have followed older settings, or it would replace a degraded copy that may have been asked to be stronger.
 			g.mayRefuse = g.mayRefuse || !alike(pack.Scheme, owed) && pack.Id.Lease < s.configuredAt ||
-				old != nil && (!s.isWhole(old) && old.Scheme.Parity > pack.Scheme.Parity || alike(old.Id, pack.Id))
+				old != nil && !s.isWhole(old) && old.Scheme.Parity > pack.Scheme.Parity
 		}
 	}
 	for _, change := range commit.Changes {

@@ -70,7 +70,7 @@ func (s *surveyor) sparse(half uint64) (more bool) {
 // addWhole takes a pack if all its live bytes fit, since a part would free nothing.
 func (s *surveyor) addWhole(id *blockpb.PackId) (more bool) {
 	row := &pb.Pack{}
-	if slices.ContainsFunc(s.GetSkip(), func(skip *blockpb.PackId) bool { return samePack(skip, id) }) || !s.rows.Get(packKey(id), row) {
+	if slices.ContainsFunc(s.GetSkip(), func(skip *blockpb.PackId) bool { return samePack(skip, id) }) || !s.rows.Get(packKey(id), row) || row.Pack == nil {
 		return true
 	}
 	fits := s.bytes+uint64(row.LiveBytes) <= s.GetMostBytes() && !FillsSwap(len(s.places), s.bytes)
@@ -81,16 +81,11 @@ func (s *surveyor) addWhole(id *blockpb.PackId) (more bool) {
 func (s *surveyor) add(row *pb.Pack, contents *pb.Contents, from uint32, mostBytes uint64) bool {
 	end := uint32(0)
 	// Where no byte is dead, the blocks' own rows have nothing to add, and they are the dearest to find.
-	allLive := row.LiveBytes == row.Pack.GetSize()
+	allLive := noneIsDead(row)
 	for _, b := range contents.Blocks {
 		offset := end
-		if end += b.Size; offset < from {
+		if end += b.Size; offset < from || isSliced(row, offset) || !allLive && !s.known.liesAt(s.rows, b.Sha256, nameOf(row.Pack.GetId()), offset) {
 			continue
-		}
-		if !allLive {
-			if at := s.known.get(s.rows, b.Sha256); at == nil || !samePack(at.Pack, row.Pack.GetId()) || at.Offset != offset {
-				continue
-			}
 		}
 		if len(s.places) == maxSurveyed || s.Recodable != nil && FillsSwap(len(s.places), s.bytes) || len(s.places) > 0 && s.bytes+uint64(b.Size) > mostBytes {
 			return false

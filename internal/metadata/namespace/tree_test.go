@@ -214,8 +214,9 @@ func (b *rig) checkCounts(history []version) {
 	})
 	each(tablePacks, func(key string, read func(tables.Row)) {
 		row := &pb.Pack{}
-		read(row)
-		balance[key] -= max(1, int(row.LiveBytes))
+		if read(row); row.Previous == nil || row.Holds == 0 || row.LiveBytes > 0 {
+			balance[key] -= max(1, int(row.LiveBytes))
+		}
 	})
 	balance["files"] = int(b.describe().Files) - len(history[len(history)-1])
 	for key, off := range balance {

@@ -82,7 +82,7 @@ func fitsPlaces(weak *pb.Weak, places int) bool {
 
 func fitsFallbacks(page *pb.Fallbacks) bool {
 	return page != nil && !slices.ContainsFunc(page.Successors, malformedPack) && !slices.ContainsFunc(page.Found, func(f *pb.Fallbacks_Found) bool {
-		return len(f.Successors) != len(f.Places) || slices.ContainsFunc(f.Places, malformedPlace) ||
+		return len(f.Places) > 0 && len(f.Successors) != len(f.Places) || slices.ContainsFunc(f.Places, malformedPlace) ||
 			slices.ContainsFunc(f.Successors, func(i uint32) bool { return int(i) >= len(page.Successors) })
 	})
 }

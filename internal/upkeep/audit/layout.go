@@ -13,7 +13,7 @@ import (
 const (
 	tableHeader       = 'a'
 	tableChanges      = 'C' // lease, folder or path, NUL, entry, place
-	tableFallbacks    = 'F' // the ID in some shards' names, entry
+	tableFallbacks    = 'F' // entry; or the ID in some shards' names, entry
 	tableLayouts      = 'L' // varints: scheme; for each disk in order, its node and twice its incarnation, plus 1 if faulty
 	tableMembers      = 'M' // the same, lane, pack
 	tableRecodable    = 'R' // logged time, pack: its contents, while it waits to be re-coded
@@ -68,7 +68,9 @@ func keyBytes(table byte) (least, most int) {
 		return packKeyBytes, packKeyBytes
 	case tableMembers:
 		return packKeyBytes + 1, math.MaxInt
-	case tableSparse, tableRecodable, tableFallbacks:
+	case tableFallbacks:
+		return afterNumber, packKeyBytes + 8
+	case tableSparse, tableRecodable:
 		return packKeyBytes + 8, packKeyBytes + 8
 	case tableLeases, tableStores, tableCleanups, tablePins:
 		return afterNumber, afterNumber

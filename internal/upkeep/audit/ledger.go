@@ -34,6 +34,8 @@ const (
 	bookLayoutBytes
 	bookHolders
 	bookContents
+	bookSlices
+	bookPrevious
 )
 
 // sides names what is added to a book, and what is taken from it.
@@ -57,6 +59,8 @@ func (b book) sides() (plus, minus string) {
 		bookLayoutBytes:  {"bytes of one shard of each pack", "counted in its row"},
 		bookHolders:      {"layouts that name it", "counted in its row"},
 		bookContents:     {"rows", "lists of its contents"},
+		bookSlices:       {"bytes of blocks that lead through its slices", "counted in its row"},
+		bookPrevious:     {"entries that keep it as a previous copy", "counted in its row"},
 	}[b]
 	return sides[0], sides[1]
 }

@@ -26,6 +26,9 @@ func (p *pass) block(key []byte, row *pb.Block) {
 
 func (p *pass) pack(key []byte, row *pb.Pack) {
 	pack := row.Pack
+	if p.movedFrom(key, row); pack == nil && row.LiveBytes == 0 && row.Holds+row.SlicedBytes > 0 {
+		return
+	}
 	p.Packs++
 	if !bytes.Equal(packKey(pack.GetId()), key) || !block.ValidScheme(pack.GetScheme()) || pack.Size == 0 {
 		p.fault("%s is malformed", describe(key))
@@ -36,6 +39,7 @@ func (p *pass) pack(key []byte, row *pb.Pack) {
 	}
 	p.checkLayout(key, pack)
 	p.countInLayout(key, pack)
+	p.countReplacements(key, pack)
 	if live := p.liveBytes(key, row); live != uint64(row.LiveBytes) || live == 0 {
 		p.fault("%s is kept for %d live bytes, and the blocks in it have %d", describe(key), row.LiveBytes, live)
 	}
@@ -83,9 +87,6 @@ func (p *pass) checkLayout(key []byte, pack *blockpb.Pack) {
 		}) {
 			p.fault("%s has two shards on one node, or of one name", describe(key))
 		}
-		if shard.Replacement != nil && !slices.ContainsFunc(earlier, func(s *blockpb.Shard) bool { return bytes.Equal(packKey(s.Replacement), packKey(shard.Replacement)) }) {
-			p.add(bookReplacements, slices.Concat(replacementKey(shard.Replacement), key), 1)
-		}
 		if (store.GetDown() || store.GetIncarnation() > shard.Incarnation) && p.header.MendedIndex == p.header.TroubleIndex {
 			p.fault("%s has lost its shard on node %d, and no repair is queued", describe(key), shard.Node)
 		}
@@ -97,6 +98,15 @@ func (p *pass) checkLayout(key []byte, pack *blockpb.Pack) {
 	if faulty {
 		p.counted.FaultyPacks++
 		p.fault("%s has a shard that was found missing or corrupt, and has not been rebuilt yet", describe(key))
+	}
+}
+
+func (p *pass) countReplacements(key []byte, pack *blockpb.Pack) {
+	for i, shard := range pack.GetShards() {
+		sibling := func(s *blockpb.Shard) bool { return bytes.Equal(packKey(s.Replacement), packKey(shard.Replacement)) }
+		if shard.Replacement != nil && !slices.ContainsFunc(pack.Shards[:i], sibling) {
+			p.add(bookReplacements, slices.Concat(replacementKey(shard.Replacement), key), 1)
+		}
 	}
 }
 
@@ -137,14 +147,16 @@ func (p *pass) layout(key []byte, row *pb.Layout) {
 	}
 }
 
-// liveBytes goes through a pack's contents for the blocks whose rows point to just that place.
+// liveBytes goes through a pack's contents for the blocks whose rows lead to just that place.
 func (p *pass) liveBytes(key []byte, packRow *pb.Pack) (live uint64) {
 	pack, contents, offset := packRow.Pack, &pb.Contents{}, uint64(0)
 	p.rows.Get(contentsKey(key, packRow), contents)
 	for _, b := range contents.Blocks {
 		blockKey, row := inTable(tableBlocks, b.Sha256), &pb.Block{}
-		if len(b.Sha256) == hashBytes && p.rows.Get(blockKey, row) &&
-			bytes.Equal(packKey(row.Pack), key) && uint64(row.Offset) == offset && row.Size == b.Size {
+		if len(b.Sha256) == hashBytes && p.rows.Get(blockKey, row) && row.Size == b.Size && p.leadsTo(row, key, offset) {
+			if named := packKey(row.Pack); !bytes.Equal(named, key) {
+				p.add(bookSlices, named, uint64(b.Size))
+			}
 			p.take(bookPlaces, blockKey, 1)
 			live += uint64(b.Size)
 			if row.ParityAsked > pack.Scheme.Parity {

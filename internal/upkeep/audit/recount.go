@@ -31,6 +31,8 @@ type pass struct {
 	keptCleanups []*pb.Cleanup
 	// pinned are the versions that have pins, in order, and bases those that a transaction may commit from.
 	pinned, bases []uint64
+	// slices are those of the pack that a block's row named last.
+	slicedKey, slices []byte
 }
 
 // Recount is the part of an audit that needs no disks. It returns the faults in words.
@@ -115,10 +117,7 @@ func (p *pass) row(key []byte, cursor *tables.Cursor) {
 	case tableReplacements:
 		p.take(bookReplacements, slices.Concat(key, packKey(decode[blockpb.PackId](cursor))), 1)
 	case tableFallbacks:
-		p.counted.Fallbacks++
-		if row := decode[pb.Fallback](cursor); len(row.Offsets) == 0 || len(row.Offsets) != len(row.Pack.GetBlocks()) {
-			p.fault("%s has not one offset for each block", describe(key))
-		}
+		p.previousCopies(key, cursor)
 	case tableLayouts:
 		p.layout(key, decode[pb.Layout](cursor))
 	case tableMembers:
@@ -175,6 +174,7 @@ func (p *pass) checkSums() {
 		{"bytes of packs to re-code", h.RecodablePackBytes, c.RecodablePackBytes},
 		{"as its oldest pin, plus 1", h.OldestPin, c.OldestPin},
 		{"fallbacks", h.Fallbacks, c.Fallbacks},
+		{"lists of moved blocks", h.Moves, c.Moves},
 		{"snapshots", h.Snapshots, c.Snapshots},
 		{"cleanups", h.CleanupsMade - h.CleanupsDone, c.CleanupsMade},
 		{"retained versions", h.Head + 1 - max(h.Oldest, h.Origin+1), p.versions},

@@ -107,7 +107,7 @@ func (p *pusher) push(group uint64, garbage namespace.Garbage) {
 	}
 	defer rows.Close()
 	erased := map[uint64][]heldShard{}
-	for _, shard := range p.order(rows, shardsOf(group, garbage.Packs)) {
+	for _, shard := range p.order(rows, shardsOf(group, garbage.Dropped)) {
 		if slices.Contains(garbage.Ended, shard.name.Lease) {
 			erased[shard.name.Lease] = append(erased[shard.name.Lease], shard)
 		}
@@ -121,11 +121,11 @@ func (p *pusher) push(group uint64, garbage namespace.Garbage) {
 	}
 }
 
-func shardsOf(group uint64, packs []*blockpb.Pack) (shards []heldShard) {
-	for _, pack := range packs {
-		for _, shard := range pack.GetShards() {
-			shards = append(shards, heldShard{block.NameOf(group, pack, shard), holderOf(shard)})
-		}
+func shardsOf(group uint64, garbage []namespace.Shard) []heldShard {
+	shards := make([]heldShard, len(garbage))
+	for i, shard := range garbage {
+		shard.Name.Namespace = group
+		shards[i] = heldShard{shard.Name, transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}}
 	}
 	return shards
 }

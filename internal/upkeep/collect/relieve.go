@@ -27,7 +27,7 @@ func planRelieving(p namespace.Progress, _ *state) *pb.Survey {
 // relieve goes through a page of fallbacks. The replica that lists them has applied their entries, so what the stores now say is of a later time.
 // A fallback ends once all its blocks can be read where they have gone. The others move again, from the fallback.
 func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn) (outcome, error) {
-	t.plan.Fallbacks = append([]byte{}, t.state.relieveFrom...)
+	t.plan.Fallbacks, t.plan.Brief = append([]byte{}, t.state.relieveFrom...), !t.state.relieveByBlock
 	// Rows that lack a block would end its fallback unasked. So a page that the voters have not let pass only serves to move blocks.
 	answer, _, doubt := r.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Survey{Survey: t.plan}})
 	var err error
@@ -46,8 +46,11 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	for _, found := range page.Found {
 		needed := false
 		for i, successor := range found.Successors {
-			if !standings[successor].Readable() {
-				needed, stranded[successor] = true, append(stranded[successor], found.Places[i])
+			if standings[successor].Readable() {
+				continue
+			}
+			if needed = true; len(found.Places) > 0 {
+				stranded[successor] = append(stranded[successor], found.Places[i])
 			}
 		}
 		if !needed {
@@ -69,6 +72,10 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 		if len(places) > 0 {
 			err = errors.Join(err, r.fallBack(ctx, ns, page, page.Successors[i], places))
 		}
+	}
+	if t.state.relieveByBlock = len(relieve.Keys) < len(page.Found); t.state.relieveByBlock && t.plan.Brief {
+		t.state.relieveFrom = t.plan.Fallbacks
+		return outcome{more: true}, errors.Join(err, doubt)
 	}
 	return outcome{more: len(page.Next) > 0}, errors.Join(err, doubt)
 }

@@ -60,6 +60,8 @@ type state struct {
 	raising          raising
 	// relieveFrom is the key of the fallback to go on with.
 	relieveFrom []byte
+	// relieveByBlock says that some new pack did not read, so the next survey must say where each block was.
+	relieveByBlock bool
 }
 
 // queue is the namespaces that need a duty.

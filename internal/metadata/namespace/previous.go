@@ -1,0 +1,168 @@
+package namespace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// A pack can be lost after its stores have vouched for it and before its entry applies, and no earlier question excludes that.
+// So a pack that gives up a living block, to an upload or to a swap, stays as a previous copy (a fallback): its row goes on naming
+// its shards. The leader releases it once the stores have read the new pack, after the entry. If they cannot, it moves the block
+// again, from the previous copy (rule 6).
+//
+// One row, a Moves, lists all that an entry has moved. Each pack's row counts the lists that hold it.
+
+const (
+	// maxRelieved bounds the keys of one Relieve, and so a page of previous copies.
+	maxRelieved = 1000
+	// The key of a Moves releases all its packs. With a place in its list, it releases one.
+	movesKeyBytes, previousKeyBytes = numberedBytes, numberedBytes + 4
+	// movedBlockBytes are a hash, the place of its pack in the list, its offset there and its size.
+	movedBlockBytes = len(block.Hash{}) + 3*4
+)
+
+// noteMove lists a block that has left a pack and lives on in another.
+func (known *blockRows) noteMove(b *blockpb.Block, from *packRow, offset uint32, to packName) {
+	m := &known.moves
+	if n := len(m.Successors); n == 0 || parsePackName(m.Successors[n-packIDBytes:]) != to {
+		m.Successors = to.appendTo(m.Successors)
+	}
+	if from.gave == 0 {
+		m.Packs = from.name.appendTo(m.Packs)
+		from.gave = uint32(len(m.Packs) / packIDBytes)
+	}
+	m.Blocks = append(m.Blocks, b.Sha256...)
+	for _, number := range [...]uint32{from.gave - 1, offset, b.Size} {
+		m.Blocks = binary.BigEndian.AppendUint32(m.Blocks, number)
+	}
+}
+
+// keepPreviousCopies comes before the packs lose the blocks that the entry has moved.
+func (s step) keepPreviousCopies() {
+	switch moves := &s.blocks.moves; {
+	case len(moves.Packs) == 0:
+	case s.header.Level == level.Zero:
+		for _, row := range s.blocks.previousCopies(s.rows, moves) {
+			s.addFallback(row)
+		}
+	default:
+		for id := range slices.Chunk(moves.Packs, packIDBytes) {
+			s.blocks.namedPack(s.rows, parsePackName(id)).Holds++
+		}
+		s.batch.Put(numberKey(tableFallbacks, s.index), moves)
+		s.header.Fallbacks++
+		s.header.Moves++
+	}
+}
+
+// checkMoves leaves nothing in a row that cannot be taken apart.
+func checkMoves(rows *tables.Reader, m *pb.Moves) {
+	if len(m.Successors)%packIDBytes != 0 || len(m.Packs)%packIDBytes != 0 || len(m.Blocks)%movedBlockBytes != 0 {
+		rows.Fail(errors.New("a list of moved blocks is malformed"))
+		m.Reset()
+	}
+}
+
+// namedShards returns the pack whose shards a row keeps, be it for living blocks or as a previous copy, or nil.
+func namedShards(row *pb.Pack) *blockpb.Pack {
+	if row.GetPack() != nil {
+		return row.Pack
+	}
+	return row.GetPrevious()
+}
+
+// previousCopies returns each pack of the list with the blocks that it gave up, or nil in the place of one that has been released.
+func (known *blockRows) previousCopies(rows *tables.Reader, moves *pb.Moves) (copies []*pb.Fallback) {
+	for id := range slices.Chunk(moves.Packs, packIDBytes) {
+		var previous *pb.Fallback
+		if name := parsePackName(id); name != (packName{}) {
+			previous = &pb.Fallback{Pack: withoutBlocks(namedShards(known.namedPack(rows, name)))}
+		}
+		copies = append(copies, previous)
+	}
+	for moved := range slices.Chunk(moves.Blocks, movedBlockBytes) {
+		hash, numbers := moved[:len(block.Hash{})], moved[len(block.Hash{}):]
+		if i := int(binary.BigEndian.Uint32(numbers)); i < len(copies) && copies[i] != nil {
+			copies[i].Offsets = append(copies[i].Offsets, binary.BigEndian.Uint32(numbers[4:]))
+			copies[i].Pack.Blocks = append(copies[i].Pack.Blocks, &blockpb.Block{Sha256: hash, Size: binary.BigEndian.Uint32(numbers[8:])})
+		}
+	}
+	return copies
+}
+
+// relieve does nothing the second time, since a key names the entry that made it.
+func (s step) relieve(keys [][]byte) *pb.Result {
+	malformedKey := func(key []byte) bool {
+		listed := s.header.Level >= level.One && (len(key) == movesKeyBytes || len(key) == previousKeyBytes)
+		return !listed && len(key) != fallbackKeyBytes || key[0] != tableFallbacks
+	}
+	if len(keys) > maxRelieved || slices.ContainsFunc(keys, malformedKey) {
+		return failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", maxRelieved))
+	}
+	for released := 0; len(keys) > 0 && released < maxRelieved; {
+		n := 1
+		if len(keys[0]) == fallbackKeyBytes {
+			s.endFallback(keys[0])
+		} else {
+			for n < len(keys) && len(keys[n]) == previousKeyBytes && bytes.HasPrefix(keys[n], keys[0][:movesKeyBytes]) {
+				n++
+			}
+			released += s.releaseListed(keys[:n])
+		}
+		keys = keys[n:]
+	}
+	return &pb.Result{}
+}
+
+// releaseListed takes keys of one list, and returns how many packs it has released.
+func (s step) releaseListed(keys [][]byte) (released int) {
+	rowKey, moves := keys[0][:movesKeyBytes], &pb.Moves{}
+	if !s.rows.Get(rowKey, moves) {
+		return 0
+	}
+	checkMoves(s.rows, moves)
+	for _, key := range keys {
+		ids := moves.Packs
+		if len(key) == previousKeyBytes {
+			ids = ids[min(len(ids), int(binary.BigEndian.Uint32(key[movesKeyBytes:]))*packIDBytes):]
+			ids = ids[:min(len(ids), packIDBytes)]
+		}
+		for id := range slices.Chunk(ids, packIDBytes) {
+			if name := parsePackName(id); name != (packName{}) {
+				s.releasePack(name)
+				released++
+			}
+		}
+		clear(ids)
+	}
+	if slices.ContainsFunc(moves.Packs, func(b byte) bool { return b != 0 }) {
+		s.batch.Put(rowKey, moves)
+		return released
+	}
+	s.batch.Delete(rowKey)
+	s.header.Fallbacks--
+	s.header.Moves--
+	return released
+}
+
+func (s step) releasePack(name packName) {
+	row := s.blocks.namedPack(s.rows, name)
+	if row.Holds == 0 {
+		s.rows.Fail(errors.New("a previous copy is released more often than it was held"))
+		return
+	}
+	if row.Holds--; row.Holds == 0 && row.Previous != nil {
+		s.unname(row.Previous.Id, row.Previous.Shards, nil)
+		row.Previous = nil
+	}
+	s.savePack(name, row)
+}

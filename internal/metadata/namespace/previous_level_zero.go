@@ -1,0 +1,68 @@
+package namespace
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// At level 0 a previous copy is a row of its own, a Fallback, for each pack and entry. This is how its entries write those,
+// and how the ones that it has left keep their shards and end.
+
+const fallbackKeyBytes = 1 + packIDBytes + 8
+
+// addFallback writes a row for each ID that the pack's shards are named by, since a verdict has only the name to go by.
+func (s step) addFallback(row *pb.Fallback) {
+	pack := row.Pack
+	for i, shard := range pack.Shards {
+		id := cmp.Or(shard.Replacement, pack.Id)
+		if !slices.ContainsFunc(pack.Shards[:i], func(other *blockpb.Shard) bool { return samePack(cmp.Or(other.Replacement, pack.Id), id) }) {
+			s.batch.Put(binary.BigEndian.AppendUint64(idKey(tableFallbacks, id), s.index), row)
+			s.header.Fallbacks++
+		}
+	}
+}
+
+func (s step) endFallback(key []byte) {
+	row, living := &pb.Fallback{}, &pb.Pack{}
+	if !s.rows.Get(key, row) {
+		return
+	}
+	s.batch.Delete(key)
+	s.header.Fallbacks--
+	pack, id := row.Pack, packOfKey(key[:1+packIDBytes])
+	s.rows.Get(packKey(pack.GetId()), living)
+	s.addGarbage(pack.GetId(), slices.DeleteFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
+		return !samePack(cmp.Or(shard.Replacement, pack.Id), id) || placeOf(namedShards(living), block.NameOf(0, pack, shard)) >= 0
+	}))
+}
+
+// fallbackFinder reads the rows once for neighbouring shards of one ID.
+type fallbackFinder struct {
+	rows   *tables.Reader
+	header *pb.Header
+	name   packName
+	packs  []*blockpb.Pack
+}
+
+func (f *fallbackFinder) keeps(name block.ShardName) bool {
+	if f.header.Fallbacks == f.header.Moves {
+		return false
+	}
+	if id := packNameOf(name); id != f.name {
+		f.name, f.packs = id, nil
+		cursor := f.rows.ScanPrefix(id.appendTo(tableKey(tableFallbacks)))
+		defer cursor.Close()
+		for ; cursor.Valid(); cursor.Next() {
+			row := &pb.Fallback{}
+			cursor.Read(row)
+			f.packs = append(f.packs, row.Pack)
+		}
+	}
+	return slices.ContainsFunc(f.packs, func(pack *blockpb.Pack) bool { return placeOf(pack, name) >= 0 })
+}

@@ -1,0 +1,84 @@
+package namespace
+
+import (
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// swap is how upkeep moves blocks: by compare-and-swap, through the same gate (rule 6).
+func (s step) swap(swap *pb.Swap) *pb.Result {
+	if err := s.checkPacks(swap.GetPacks()); err != nil {
+		return failed(err)
+	}
+	for _, pack := range swap.GetPacks() {
+		for _, b := range pack.Blocks {
+			n := len(s.blocks.sources)
+			if n == len(swap.From) {
+				return failed(errs.New(errs.Invalid, "a swap must say where each block was read"))
+			}
+			s.blocks.sources = append(s.blocks.sources, source{block: b, from: nameOf(swap.From[n])})
+		}
+	}
+	if refused := s.gate(swap.GetPacks(), func(pack *blockpb.Pack) (*block.Scheme, error) { return pack.Scheme, nil }); refused != nil {
+		return refused
+	}
+	result, sources := &pb.Result{}, s.blocks.sources
+	s.readSources(sources)
+	for _, pack := range swap.GetPacks() {
+		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
+			old := s.swapBlock(sources[i], pack, offset, result)
+			return old != nil, old.GetRecodableMs() != 0
+		})
+		s.noteWeak(pack)
+		sources = sources[len(pack.Blocks):]
+	}
+	s.resumeStagedCommit(swap.From...)
+	return result
+}
+
+// readSources reads the rows that say whether blocks still lie where they were read: their packs', or failing that their own.
+func (s step) readSources(sources []source) {
+	for rest := sources; len(rest) > 0 && s.header.Level >= level.One; {
+		n := 1
+		for n < len(rest) && rest[n].from == rest[0].from {
+			n++
+		}
+		s.proveLive(rest[:n])
+		rest = rest[n:]
+	}
+	for _, each := range sources {
+		if each.pack == nil {
+			s.blocks.unread(each.block.Sha256)
+		}
+	}
+	s.blocks.readAll(s.rows)
+}
+
+// swapBlock moves a block to an offset in a new pack, and returns the row of the pack that it leaves, or nil if it stays.
+func (s step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *pb.Result) (old *pb.Pack) {
+	b := from.block
+	// A row that this entry has read already would not learn of a slice.
+	bySlice := from.pack != nil && pack.Scheme.Data > 1 && s.blocks.blocks.find(block.Hash(b.Sha256)) == nil
+	if bySlice {
+		old = from.pack.row
+	} else if row := s.blocks.get(s.rows, b.Sha256); row != nil && !samePack(row.Pack, pack.Id) && row.Size == b.Size {
+		old = s.blocks.pack(s.rows, row.Pack)
+	}
+	switch had := old.GetPack(); {
+	case had == nil || nameOf(had.Id) != from.from || had.Scheme.Parity > pack.Scheme.Parity:
+		return nil
+	case s.stores.exposes(had.Scheme, pack.Scheme):
+		result.HeldBack = true
+		return nil
+	case bySlice:
+		addSlice(old, slice{offset: from.offset, length: b.Size, stripe: nameOf(pack.Id), stripeOffset: offset})
+		s.blocks.take(from.pack, b.Size, 0)
+		s.blocks.noteMove(b, from.pack, from.offset, nameOf(pack.Id))
+	default:
+		s.point(b, pack, offset)
+	}
+	return old
+}
