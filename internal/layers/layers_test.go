@@ -47,7 +47,7 @@ func layers() [][]string {
 		{"internal/metadata/tables"},
 		{"internal/metadata/tables/disktest"},
 		{"internal/base/admission", "internal/base/arena", "internal/base/block", "internal/base/cite", "internal/base/names", "internal/base/trust"},
-		{"internal/base/errs", "internal/base/background", "internal/base/build", "internal/base/recycle", "internal/base/textfile", "internal/base/fuzztest", "internal/base/knownbug", "internal/base/trust/trusttest"},
+		{"internal/base/errs", "internal/base/background", "internal/base/build", "internal/base/machine", "internal/base/recycle", "internal/base/textfile", "internal/base/fuzztest", "internal/base/knownbug", "internal/base/trust/trusttest"},
 		{"proto/"},
 	}
 }

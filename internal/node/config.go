@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/machine"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
@@ -61,6 +62,8 @@ type Config struct {
 	ReserveBytes int64
 	// GatewayMemoryBytes bounds the bytes of files on their way through. 0 means admit.DefaultMemoryBytes.
 	GatewayMemoryBytes int64
+	// TableMemoryBytes bounds the rows that the meta role keeps in memory. 0 means a share of the machine's.
+	TableMemoryBytes int64
 	// MaxLogBytes, Tick and LeaseLife are passed on, and 0 means their owners' defaults.
 	MaxLogBytes int64
 	Tick        time.Duration
@@ -103,6 +106,9 @@ type Config struct {
 func (c Config) withDefaults() (Config, error) {
 	c.ReserveBytes = cmp.Or(c.ReserveBytes, defaultReserveBytes)
 	c.GatewayMemoryBytes = cmp.Or(c.GatewayMemoryBytes, defaultGatewayMemoryBytes)
+	if c.TableMemoryBytes == 0 && !c.SharesProcess {
+		c.TableMemoryBytes = machine.TableMemoryBytes(1)
+	}
 	c.DownAfter = cmp.Or(c.DownAfter, defaultDownAfter)
 	c.RepairAfter, c.ReplaceAfter = cmp.Or(c.RepairAfter, defaultRepairAfter), cmp.Or(c.ReplaceAfter, defaultReplaceAfter)
 	c.RecodeAfter, c.ScrubEvery = cmp.Or(c.RecodeAfter, collect.DefaultRecodeAfter), cmp.Or(c.ScrubEvery, collect.DefaultScrubEvery)
@@ -118,7 +124,7 @@ func (c Config) withDefaults() (Config, error) {
 	switch {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):
 		return c, errs.New(errs.Invalid, "a node needs a directory and an address to listen on")
-	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
+	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.TableMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
 		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadPatience) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
 	case c.DownAfter < minDownAfter:

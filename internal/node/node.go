@@ -33,7 +33,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
-	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/internal/upkeep/collect"
@@ -106,7 +105,10 @@ func (n *node) prepare() (*membershippb.Identity, error) {
 }
 
 func (n *node) memoryLimitBytes() int64 {
-	limit := n.GatewayMemoryBytes + collect.MemoryBytes + tables.MemoryBytes + otherMemoryBytes
+	limit := n.GatewayMemoryBytes + collect.MemoryBytes + otherMemoryBytes
+	if n.record.Meta {
+		limit += n.TableMemoryBytes + n.TableMemoryBytes/4 // Full tables must not make collections frequent.
+	}
 	if n.record.Store {
 		limit += repair.MemoryBytes
 	}
@@ -290,7 +292,8 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	if n.record.Meta {
 		server, err := host.Open(host.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
-			Tick: n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
+			MemoryBytes: n.TableMemoryBytes,
+			Tick:        n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,
 			MayBeOutgrown: n.wasMember && !n.SingleVoter,
 			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.

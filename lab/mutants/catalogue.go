@@ -24,7 +24,7 @@ func catalogue() []mutant {
 		batchIgnoresGate(),     // 3
 		eraseOnNoAnswer(),      // 5
 		expiryIgnoresPins(),    // 5
-		viewSkipsFrozenRows(),  // 5
+		evictedTableStaysWhole(), redoForgetsDeletions(),  // 5
 		swapWithoutComparing(), // 6
 		readWithoutReadIndex(), // 7
 		logAcksBeforeSync(),    // 8
@@ -168,12 +168,17 @@ func forgetOutcome() mutant {
 	}}
 }
 
-// viewSkipsFrozenRows has a view look only at the active memtable and at Pebble, and so miss what is being written back.
-func viewSkipsFrozenRows() mutant {
-	return mutant{"miss-rows-being-written-back", slices.Concat(lostBytes(), lostShard(), lostCommit()), []edit{
-		{"internal/metadata/tables/group.go", "\tif g.frozen != nil {\n\t\tr.layers", "\tif g.frozen != nil && r.own != nil {\n\t\tr.layers"},
-		{"internal/metadata/tables/tables.go", "newest := r.layers[len(r.layers)-1].m.below.Load()", "newest := r.layers[len(r.layers)-1].m.below.Load()\nif r.own == nil {\nnewest = nil\n}"},
-		{"internal/metadata/tables/tables.go", "r.own == nil && len(value) > 0", "false && len(value) > 0"},
+// evictedTableStaysWhole has readers take a row that memory has dropped for one that does not exist.
+func evictedTableStaysWhole() mutant {
+	return mutant{"miss-evicted-rows", slices.Concat(lostBytes(), lostShard(), lostCommit()), []edit{
+		{"internal/metadata/tables/memory.go", "\t\t\te.forest.setWhole(t, false)\n", ""},
+	}}
+}
+
+// redoForgetsDeletions has a start replay only the puts of the tables' redo log, so that deleted rows come back.
+func redoForgetsDeletions() mutant {
+	return mutant{"redo-forgets-deletions", slices.Concat(lostBytes(), lostShard(), lostCommit()), []edit{
+		{"internal/metadata/tables/redo.go", "\t\t\te.set(first, rest[:secondBytes])\n", "if secondBytes > 0 {\n§}\n"},
 	}}
 }
 

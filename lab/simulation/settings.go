@@ -45,6 +45,8 @@ func drawSettings(seed uint64) settings {
 	if s.Nodes > 5 && r.IntN(4) == 0 {
 		s.Load.Stripe, s.Load.Namespaces = client.Stripe{Data: 2, Parity: 3}, append(s.Load.Namespaces, check.Strengthening())
 	}
+	// With the smaller two, the tables use their redo log and evict rows, as full ones do.
+	s.Node.TableMemoryBytes = oneOf[int64](r, 0, 256<<10, 2<<20)
 	if seed%heavyOneIn == 0 {
 		s.makeHeavy()
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/machine"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 )
 
@@ -111,6 +112,9 @@ func (l layout) describe(config Config) []Node {
 		}
 		if cores := runtime.GOMAXPROCS(0); share(cores, l.Nodes) < cores {
 			command = append(command, "--processors", fmt.Sprint(share(cores, l.Nodes)))
+		}
+		if bytes := machine.TableMemoryBytes(l.Nodes); bytes < machine.TableMemoryBytes(1) {
+			command = append(command, "--table-memory", fmt.Sprint(bytes>>20, "MiB"))
 		}
 		if l.Nodes < namespace.UsualStores {
 			command = append(command, "--small-cluster", fmt.Sprint(l.Nodes))

@@ -69,7 +69,8 @@ func (h *Host) openTables() (paired bool, err error) {
 		return false, gone
 	}
 	h.db, err = tables.Open(tables.Options{
-		FS: c.FS, Dir: dir, Log: c.Log, Failed: h.fail, Damaged: h.integrity.report, ReadPatience: readPatience, Parts: c.Parts,
+		FS: c.FS, Dir: dir, Log: c.Log, Failed: h.fail, Damaged: h.integrity.report, ReadPatience: readPatience,
+		Parts: c.Parts, MemoryBytes: c.MemoryBytes,
 	})
 	if err != nil {
 		return false, err

@@ -12,8 +12,8 @@ import (
 )
 
 func TestAListingOnASlowDiskComesInPagesThatEachEndInTime(t *testing.T) {
-	withTrio(t, func(g *trio) {
-		// The log is small, so most of these leave memory.
+	withPreparedTrio(t, func(g *trio) { g.memoryBytes = 2 << 20 }, func(g *trio) {
+		// Most of these leave memory.
 		const commits, each = 80, 100
 		for i := range commits {
 			commit := &pb.Commit{}

@@ -39,6 +39,8 @@ type trio struct {
 	nets       [5]*transport.Net
 	hosts      [4]*consensus.Host
 	maps       [4]*cluster.Cache
+	// memoryBytes are those of the tables.
+	memoryBytes int64
 	// Each query that is run holds its worker for so long.
 	takes atomic.Int64
 	runs  atomic.Int64
@@ -134,7 +136,7 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 	}))
 	s, err := Open(Config{
 		FS: disk, Dir: "/meta", Net: n, Maps: cluster.NewCache(), Log: slog.New(slog.DiscardHandler), MaxLogBytes: 1 << 20,
-		CompareEvery: g.compareEvery, ScrubEvery: g.compareEvery,
+		CompareEvery: g.compareEvery, ScrubEvery: g.compareEvery, MemoryBytes: g.memoryBytes,
 	})
 	if err == nil {
 		err = s.host.Found(g.ns.Id, founders, func(batch *tables.Batch) {

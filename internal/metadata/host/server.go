@@ -46,9 +46,10 @@ type Config struct {
 	Usage        func() (vfs.DiskUsage, error)
 	// CompareEvery and ScrubEvery are those of consensus.Config.
 	CompareEvery, ScrubEvery time.Duration
-	// So are Recovering and Directory.
-	Recovering bool
-	Directory  consensus.Directory
+	// So are MemoryBytes, Recovering and Directory.
+	MemoryBytes int64
+	Recovering  bool
+	Directory   consensus.Directory
 	// NameRest is how long a deleted namespace's name rests. 0 means two hours.
 	NameRest time.Duration
 	// MayBeOutgrown keeps a group's only voter from serving clients (lone.go).
@@ -108,7 +109,7 @@ func Open(c Config) (*Server, error) {
 	host, err := consensus.Open(consensus.Config{
 		Outage: s.stopClock,
 		FS:     c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
-		Heal: true, Seconded: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(),
+		Heal: true, Seconded: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(), MemoryBytes: c.MemoryBytes,
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})
 	if err != nil {

@@ -67,8 +67,8 @@ func TestALeaderThatIsInDisputeNeverAnswersUnaided(t *testing.T) {
 
 // While the quick follower lives, nothing holds the leader back for the slow one.
 func TestAGroupGoesOnWhenOneFollowerHasMinutesToApplyAndTheOtherDies(t *testing.T) {
-	withTrio(t, func(g *trio) {
-		// The log is small, so most of these leave memory.
+	withPreparedTrio(t, func(g *trio) { g.memoryBytes = 2 << 20 }, func(g *trio) {
+		// Most of these leave memory.
 		const commits, each = 80, 100
 		changeAll := func(change func() *varvepb.Change) {
 			for i := range commits {

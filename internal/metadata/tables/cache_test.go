@@ -2,9 +2,12 @@ package tables
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
@@ -22,85 +25,135 @@ func pebbleReads(t *testing.T, db *DB, from, to int, want bool) uint64 {
 	return r.reads
 }
 
-// age makes generations pass in which another group is busy.
-func age(t *testing.T, db *DB, generations int, each func()) {
-	for range generations {
-		put(t, db, 2, "a=1")
-		must(t, db.Flush(t.Context()))
-		each()
+// reopened returns tables whose rows are in Pebble alone.
+func reopened(t *testing.T, rows, rowBytes int, memoryBytes int64) *DB {
+	fs := disktest.New()
+	im := open(t, Options{FS: fs}).Import(1)
+	defer im.Close()
+	for i := range rows {
+		must(t, im.Put(name(i), row(strings.Repeat("x", rowBytes))))
 	}
+	must(t, im.Commit(t.Context()))
+	return open(t, Options{FS: fs.PowerLoss(0, 0), MemoryBytes: memoryBytes})
 }
 
-func TestRowsStayInMemoryForAsLongAsTheyAreRead(t *testing.T) {
-	db := openEmpty(t)
-	thinOut(t, db, 20, 1)
-	age(t, db, 3*keptGenerations, func() {
-		if reads := pebbleReads(t, db, 0, 10, true); reads != 0 {
-			t.Fatalf("%d hot rows were read from Pebble", reads)
-		}
-	})
+func TestAColdRowIsReadFromPebbleOnce(t *testing.T) {
+	db := reopened(t, 20, 0, 0)
 	if first, second := pebbleReads(t, db, 10, 20, true), pebbleReads(t, db, 10, 20, true); first != 10 || second != 0 {
 		t.Fatalf("cold rows took %d reads of Pebble, and then %d", first, second)
 	}
 }
 
-func TestFilterSparesPebbleAbsentKeysAndRowsThatDieYoung(t *testing.T) {
-	fs := disktest.New()
-	db := open(t, Options{FS: fs})
-	thinOut(t, db, 1000, 1)
-	must(t, db.Flush(t.Context()))
-	db = open(t, Options{FS: fs.PowerLoss(0, 0)})
-	eventually(t, "a filter is built", func() bool { return pebbleReads(t, db, 1000, 2000, false) < 20 })
-	pebbleReads(t, db, 0, 1000, true)
-
-	for i := 1000; i < 2000; i++ {
-		write(t, db, func(b *Batch) { b.Put(name(i), row("")); b.Put(name(0), row("")) })
-		write(t, db, func(b *Batch) { b.Delete(name(i)) })
-	}
-	must(t, db.Flush(t.Context()))
-	if _, writes := db.Operations(); writes > 20 {
-		t.Fatalf("%d writes reached Pebble", writes)
-	}
-
-	age(t, db, keptGenerations, func() {})
-	if bytes := db.filterBytes.Load(); bytes != 0 {
-		t.Fatalf("an idle group keeps a filter of %d bytes", bytes)
+func TestATableThatFitsBecomesWholeAndThenNothingAsksPebble(t *testing.T) {
+	db := reopened(t, 5000, 10, 0)
+	eventually(t, "the table is loaded", func() bool { return pebbleReads(t, db, 5000, 5100, false) == 0 })
+	b := db.Batch(1)
+	defer b.Close()
+	b.Scan(name(7), name(9)).Close()
+	b.Last(nil, name(9000)).Close()
+	b.ScanPrefix([]byte("z")).Close()
+	if !b.Get(name(4999), row("")) || b.Get([]byte("q"), row("")) || b.reads != 0 {
+		t.Fatalf("%d reads reached Pebble (%v)", b.reads, b.Err())
 	}
 }
 
-func TestMemoryIsBoundedWithoutAFlushAndBesideAnOldView(t *testing.T) {
-	const generation = 256 << 10
-	db := open(t, Options{FS: disktest.New(), GenerationBytes: generation})
-	held := func(m *memtable) (bytes int) {
-		db.groupOf(1).mu.Lock()
-		defer db.groupOf(1).mu.Unlock()
-		for ; m != nil; m = m.below.Load() {
-			bytes += m.sizeBytes()
-		}
-		return bytes
+func TestFilterSparesPebbleAbsentKeysAndRowsThatDieYoung(t *testing.T) {
+	db := reopened(t, 1000, 1000, 1<<20)
+	eventually(t, "a filter is built", func() bool { return pebbleReads(t, db, 1000, 2000, false) < 20 })
+	for i := 1000; i < 1300; i++ {
+		write(t, db, func(b *Batch) { b.Put(name(i), row("")); b.Put(name(0), row("")) })
+		write(t, db, func(b *Batch) { b.Delete(name(i)) })
 	}
+	db.writer.wantsAll.Store(true)
+	must(t, db.Flush(t.Context()))
+	if _, writes := db.Operations(); writes == 0 || writes > 6 || db.filterBytes.Load() == 0 {
+		t.Fatalf("%d writes reached Pebble, behind a filter of %d bytes", writes, db.filterBytes.Load())
+	}
+	pebbleReads(t, db, 0, 1000, true)
+
+	i := 0
+	eventually(t, "an idle group gives its filter up to a busy one", func() bool {
+		i++
+		put(t, db, 2, fmt.Sprint(i, "=", strings.Repeat("x", 50_000)))
+		return db.filterBytes.Load() == 0
+	})
+}
+
+func TestRowsThatDieYoungAreDurableButNeverReachPebblesRows(t *testing.T) {
+	// Pebble pools channels, which may not pass into a bubble or out of it. Two collections empty a pool.
+	emptyPools := func() { runtime.GC(); runtime.GC() }
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, func(t *testing.T) {
+		fs := disktest.New()
+		db := open(t, Options{FS: fs, MemoryBytes: 8 << 20})
+		const life, seconds = 20, 200
+		large := strings.Repeat("x", 20_000)
+		for i := range seconds {
+			pebbleReads(t, db, 1000, 1100, false)
+			synctest.Wait()
+			write(t, db, func(b *Batch) { b.Put(name(life+i), row(large)); b.Delete(name(i)) })
+			must(t, db.Flush(t.Context()))
+			time.Sleep(time.Second)
+		}
+		onDisk := func() int64 { return db.pebble.Metrics().Total().TablesSize }
+		if _, writes := db.Operations(); writes != 0 || onDisk() > int64(len(large))*int64(2*youth/time.Second+10) {
+			t.Fatalf("%d writes reached Pebble, which has %d bytes", writes, onDisk())
+		}
+		after := open(t, Options{FS: fs.PowerLoss(0, 0)})
+		pebbleReads(t, after, 0, seconds, false)
+		pebbleReads(t, after, seconds, seconds+life, true)
+
+		time.Sleep(4 * youth)
+		if _, writes := db.Operations(); writes != life || onDisk() > int64(len(large))*(life+1) {
+			t.Fatalf("at rest %d writes have reached Pebble, which has %d bytes", writes, onDisk())
+		}
+	})
+}
+
+func TestMemoryAndTheRedoLogAreBoundedWithoutAFlushAndBesideAnOldView(t *testing.T) {
+	const memoryBytes = 2 << 20
+	db := open(t, Options{FS: disktest.New(), MemoryBytes: memoryBytes})
 	var old *Reader
 	for i := range 10_000 {
-		write(t, db, func(b *Batch) { b.Put(name(i), row(strings.Repeat("x", 1000))) })
-		now := db.View(1)
-		if bytes := held(now.active); bytes > (keptGenerations+3)*generation {
-			t.Fatalf("the memtables hold %d bytes", bytes)
+		write(t, db, func(b *Batch) {
+			b.Put(name(i), row(strings.Repeat("x", 1000)))
+			b.Put([]byte("a"), row(strings.Repeat("x", 1000)))
+		})
+		redoBytes, err := db.pebble.EstimateDiskUsage(redoKey(0, 0, 0), redoKey(1<<30, 0, 0))
+		if bytes := db.memory.bytes.Load(); bytes > memoryBytes || redoBytes > memoryBytes*3/4 || err != nil {
+			t.Fatalf("the trees hold %d bytes, and the redo log %d (%v)", bytes, redoBytes, err)
 		}
 		if i == 5000 {
-			old = now
+			old = db.View(1)
 			defer old.Close()
-		} else {
-			now.Close()
 		}
 	}
-	if old.active.below.Load() != nil || !old.Get(name(4900), row("")) || old.Get(name(5001), row("")) {
-		t.Fatal("an old view keeps earlier generations, or has other rows")
+	if !old.Get(name(4900), row("")) || !old.Get(name(9), row("")) || old.Get(name(5001), row("")) {
+		t.Fatal("an old view has other rows")
+	}
+}
+
+func TestAWarmRowTakesNoAllocation(t *testing.T) {
+	db := reopened(t, 1000, 10, 0)
+	eventually(t, "the table is loaded", func() bool { return pebbleReads(t, db, 5000, 5100, false) == 0 })
+	b, value := db.Batch(1), &plain{}
+	defer b.Close()
+	if allocations := testing.AllocsPerRun(100, func() {
+		key := append(make([]byte, 0, 16), "f0000500"...)
+		if b.Expect(key); b.Get(key, value) {
+			key[7]++
+			b.Put(key, value)
+			b.Delete(key)
+		}
+	}); allocations != 0 || b.Work() != 303 {
+		t.Fatalf("%v allocations, for %d work", allocations, b.Work())
 	}
 }
 
 func TestALargePartGetsAFileOfItsOwnAndASmallOneDoesNot(t *testing.T) {
 	db := open(t, Options{FS: disktest.New(), Parts: []string{"b", "c", "d"}})
-	large := strings.Repeat("x", generationBytes/leastPartShare)
+	large := strings.Repeat("x", int(db.writer.generationBytes)/leastPartShare)
 	put(t, db, 1, "a1="+large, "a2=1", "b=1", "c="+large, "d=1")
 	must(t, db.Flush(t.Context()))
 	files, err := db.tableFiles()
@@ -115,9 +168,7 @@ func TestALargePartGetsAFileOfItsOwnAndASmallOneDoesNot(t *testing.T) {
 }
 
 func TestAScanOfColdRowsIsOneSeek(t *testing.T) {
-	db := openEmpty(t)
-	thinOut(t, db, 20, 1)
-	age(t, db, 3*keptGenerations, func() {})
+	db := reopened(t, 20, 0, 0)
 	readsBefore, _ := db.Operations()
 	seeksBefore := db.Seeks()
 	r := db.View(1)

@@ -207,7 +207,7 @@ func TestAReaderThatHasFailedReadsNoMore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				db, fs := openJammed(t)
-				db.groupOf(1).forget(false)
+				db.groupOf(1).forget()
 				synctest.Wait()
 				fs.cut.Store(true)
 				b, view := db.Batch(1), db.View(1)

@@ -6,71 +6,107 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// source is where a cursor's row lies. Of equal keys the one from the first source counts.
+type source uint8
+
+const (
+	none source = iota
+	fromBatch
+	fromMemory
+	fromPebble
+)
+
 // Cursor walks rows in the order of their keys. It does not see writes made after Scan.
 //
-// It merges the reader's layers and Pebble. Of equal keys the topmost counts, and what a layer has cleared is jumped over.
+// It merges a batch's own rows, the group's in memory and, unless those tables are whole, Pebble's.
 type Cursor struct {
 	reader *Reader
 	bounds span
-	layers []layerCursor
-	room   [maxLayers]layerCursor
-	iter   *pebble.Iterator
+	from   source
+	key    []byte
+
+	own, kept  walker
+	ownCleared spans
+	*cold      // nil if memory has all the rows
+	closed     bool
+	rootRoom   [2]*node
+	room       [usualKeyBytes]byte
+}
+
+// cold is a cursor's place in Pebble.
+type cold struct {
+	iter *pebble.Iterator
 	// reuse says that iter may be the reader's spare, and become it.
 	reuse bool
 	// stored is the key that iter is at, if storedValid.
 	stored      []byte
 	storedValid bool
 	buffer      []byte
-
-	// from is the layer that has the row, or the number of layers if Pebble has it, or none.
-	from int
-	key  []byte
-
-	gaps gapFinder
+	gaps        gapFinder
 }
-
-const none = -1
 
 // Scan returns a cursor at the first of the rows from lower up to, but not including, upper.
 func (r *Reader) Scan(lower, upper []byte) *Cursor {
 	c := r.cursor(lower, upper, false)
-	if c.iter != nil {
+	if r.err == nil {
 		c.seek(c.bounds.lower)
 	}
 	return c
 }
 
 // ScanPrefix returns a cursor at the first of the rows whose keys begin with prefix.
-func (r *Reader) ScanPrefix(prefix []byte) *Cursor { return r.Scan(prefix, After(prefix)) }
+func (r *Reader) ScanPrefix(prefix []byte) *Cursor {
+	return r.Scan(prefix, appendAfter(make([]byte, 0, usualKeyBytes), prefix))
+}
 
 // After returns the least key beyond all that begin with prefix, which must hold a byte below 0xff.
-func After(prefix []byte) []byte {
+func After(prefix []byte) []byte { return appendAfter(nil, prefix) }
+
+func appendAfter(to, prefix []byte) []byte {
 	last := len(prefix) - 1
 	for prefix[last] == 0xff {
 		last--
 	}
-	after := append([]byte(nil), prefix[:last+1]...)
-	after[last]++
-	return after
+	to = append(to, prefix[:last+1]...)
+	to[len(to)-1]++
+	return to
 }
 
-// cursor returns one that is not placed yet, and has no iterator if the reader has failed.
+// cursor returns one that is not placed yet. It takes one allocation if it keeps to a table that is whole.
 func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
-	c := &Cursor{reader: r, from: none, reuse: reuse}
-	if !r.readable() {
-		return c
-	}
-	lower, upper = appendKey(nil, r.group, lower), appendKey(nil, r.group, upper)
-	iter, err := r.newIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}, reuse)
-	if r.Fail(err); err != nil {
+	c := &Cursor{reader: r, closed: !r.readable()}
+	if c.closed {
 		return c
 	}
 	r.work++
-	c.iter, c.bounds, c.layers = iter, span{lower[prefixBytes:], upper[prefixBytes:]}, c.room[:0]
-	for _, l := range r.layers {
-		c.layers = append(c.layers, layerCursor{layer: l, upper: c.bounds.upper})
+	both := append(append(c.room[:0], lower...), upper...)
+	c.bounds = span{both[:len(lower)], both[len(lower):]}
+	var whole bool
+	if c.kept.roots, whole = r.forest.rootsOf(c.bounds, c.rootRoom[:0:1]); len(c.kept.nodes) == 1 {
+		r.rows.demand.noteScan(c.kept.firstTable)
+	}
+	if own := r.own; own != nil {
+		c.own.roots, _ = own.forest.rootsOf(c.bounds, c.rootRoom[1:1])
+		c.ownCleared = own.cleared
+		own.epoch++
+		c.countInBatch(1)
+	}
+	if !whole {
+		bounds := pebble.IterOptions{LowerBound: appendKey(nil, r.group, lower), UpperBound: appendKey(nil, r.group, upper)}
+		iter, err := r.newIter(&bounds, reuse)
+		if r.Fail(err); err == nil {
+			c.cold = &cold{iter: iter, reuse: reuse}
+		}
 	}
 	return c
+}
+
+func (c *Cursor) countInBatch(by int32) {
+	for i, root := range c.own.nodes {
+		if root != nil {
+			c.reader.own.cursors[c.own.firstTable+i] += by
+		}
+	}
 }
 
 // Valid reports whether the cursor is at a row.
@@ -78,7 +114,7 @@ func (c *Cursor) Valid() bool { return c.reader.err == nil && c.from != none }
 
 // Next moves to the following row.
 func (c *Cursor) Next() {
-	if c.reader.err != nil {
+	if !c.reader.readable() {
 		return
 	}
 	if c.reader.work++; c.from != none {
@@ -89,7 +125,7 @@ func (c *Cursor) Next() {
 
 // Seek moves to the first row at or after key.
 func (c *Cursor) Seek(key []byte) {
-	if c.reader.err != nil {
+	if !c.reader.readable() {
 		return
 	}
 	if c.reader.work += 2; bytes.Compare(key, c.bounds.lower) < 0 {
@@ -100,81 +136,76 @@ func (c *Cursor) Seek(key []byte) {
 }
 
 func (c *Cursor) seek(key []byte) {
-	c.beginGap(key)
-	c.reader.rows.mu.Lock()
-	for i := range c.layers {
-		c.layers[i].seek(key)
-		c.jump(i)
+	c.own.seek(key, c.bounds.upper)
+	c.kept.seek(key, c.bounds.upper)
+	if c.cold != nil {
+		c.reader.rows.demand.seeks[tableOf(key)].Add(1)
+		c.beginGap(key)
+		c.moveStored(key, false)
 	}
-	c.reader.rows.mu.Unlock()
-	c.moveStored(key, false)
 	c.settle()
 }
 
-// settle goes on to the first key that is not deleted.
+// settle goes on to the first row that no source before its own has deleted.
 func (c *Cursor) settle() {
 	for c.reader.err == nil {
-		c.from, c.key = c.least(0)
-		if c.from == none || c.from == len(c.layers) || len(c.layers[c.from].value) > 0 {
+		c.jump()
+		if c.from, c.key = c.least(); c.from <= fromBatch || c.own.find(c.key) == nil && (c.from == fromMemory || c.kept.find(c.key) == nil) {
 			break
 		}
-		c.gaps.steps++
 		c.pass()
 	}
-	if c.from > 0 && c.endGap() {
-		c.gaps.lower = append(c.gaps.lower, 0)
+	if c.cold != nil && (c.from != fromMemory || c.kept.leaf.record(c.kept.at).stamp().changed() <= c.reader.writing) {
+		c.endGap()
 	}
 }
 
-// least returns the least key that Pebble and the layers from one downwards are at, and the topmost that is at it.
-func (c *Cursor) least(top int) (from int, key []byte) {
-	if from = none; c.storedValid {
-		from, key = len(c.layers), c.stored
-	}
-	for i := len(c.layers) - 1; i >= top; i-- {
-		if l := &c.layers[i]; l.valid && (from == none || bytes.Compare(l.key, key) <= 0) {
-			from, key = i, l.key
+// jump takes the walk of the group's rows out of what the batch has cleared.
+func (c *Cursor) jump() {
+	for c.kept.valid() {
+		s := c.ownCleared.around(c.kept.key)
+		if s == nil {
+			return
 		}
+		c.kept.seek(s.upper, c.bounds.upper)
+	}
+}
+
+// least returns the least key that a source is at, and the first that is at it.
+func (c *Cursor) least() (from source, key []byte) {
+	if c.cold != nil && c.storedValid {
+		from, key = fromPebble, c.stored
+	}
+	if c.kept.valid() && (from == none || bytes.Compare(c.kept.key, key) <= 0) {
+		from, key = fromMemory, c.kept.key
+	}
+	if c.own.valid() && (from == none || bytes.Compare(c.own.key, key) <= 0) {
+		from, key = fromBatch, c.own.key
 	}
 	return from, key
 }
 
 // pass moves on whatever is at the cursor's key.
 func (c *Cursor) pass() {
-	if c.from < len(c.layers) {
-		c.reader.rows.mu.Lock()
-		for i := c.from; i < len(c.layers); i++ {
-			if l := &c.layers[i]; l.valid && bytes.Equal(l.key, c.key) {
-				l.next()
-				c.jump(i)
-			}
-		}
-		c.reader.rows.mu.Unlock()
+	if c.from == fromBatch {
+		c.own.next(c.bounds.upper)
 	}
-	if c.storedValid && bytes.Equal(c.stored, c.key) {
+	if c.from == fromMemory || c.kept.valid() && bytes.Equal(c.kept.key, c.key) {
+		c.kept.next(c.bounds.upper)
+	}
+	if c.cold != nil && c.storedValid && bytes.Equal(c.stored, c.key) {
 		c.moveStored(c.stored, true)
 	}
 }
 
-// clearedFrom returns the first span that ends after a key, of those that the layers above one have cleared.
-func (c *Cursor) clearedFrom(below int, key []byte) (first *span) {
-	for i := range below {
-		if rest := c.layers[i].cleared.from(key); len(rest) > 0 && (first == nil || bytes.Compare(rest[0].lower, first.lower) < 0) {
+// clearedFrom returns the first span that ends after a key, of those that the batch or the group has cleared.
+func (c *Cursor) clearedFrom(key []byte) (first *span) {
+	for _, cleared := range [...]spans{c.ownCleared, c.reader.cleared} {
+		if rest := cleared.from(key); len(rest) > 0 && (first == nil || bytes.Compare(rest[0].lower, first.lower) < 0) {
 			first = &rest[0]
 		}
 	}
 	return first
-}
-
-// jump takes a layer out of what those above have cleared.
-func (c *Cursor) jump(i int) {
-	for l := &c.layers[i]; l.valid; {
-		s := c.clearedFrom(i, l.key)
-		if s == nil || bytes.Compare(l.key, s.lower) < 0 {
-			return
-		}
-		l.seek(s.upper)
-	}
 }
 
 // moveStored takes Pebble to its first row that is not cleared, at or after a key, or past the one that it is at.
@@ -182,7 +213,7 @@ func (c *Cursor) jump(i int) {
 func (c *Cursor) moveStored(key []byte, past bool) {
 	r, state := c.reader, pebble.IterAtLimit
 	for state == pebble.IterAtLimit {
-		s := c.clearedFrom(len(c.layers), key)
+		s := c.clearedFrom(key)
 		if s != nil && bytes.Compare(s.lower, key) <= 0 {
 			key, past = s.upper, false
 			c.gaps.steps += jumpSteps
@@ -217,18 +248,17 @@ func (c *Cursor) moveStored(key []byte, past bool) {
 // Last returns a cursor at the last of the rows from lower up to, but not including, upper.
 func (r *Reader) Last(lower, upper []byte) *Cursor {
 	c := r.cursor(lower, upper, true)
-	if c.iter == nil {
+	if r.err != nil {
 		return c
 	}
-	// Each source need only look beyond what those above have found, for a row on which they are silent.
+	// Each source need only look beyond what those before it have found, for a row on which they are silent.
 	within, found := c.bounds, false
-	r.rows.mu.Lock()
-	for i, l := range r.layers {
-		if key := l.lastRow(within, func(key []byte) bool { return silent(r.layers[:i], key) }); key != nil {
-			within.lower, found = key, true
-		}
+	if key := c.own.lastRow(within, func([]byte) bool { return true }); key != nil {
+		within.lower, found = key, true
 	}
-	r.rows.mu.Unlock()
+	if key := c.kept.lastRow(within, c.batchIsSilent); key != nil {
+		within.lower, found = key, true
+	}
 	if key := c.lastStored(within.lower); key != nil {
 		within.lower, found = key, true
 	}
@@ -238,31 +268,20 @@ func (r *Reader) Last(lower, upper []byte) *Cursor {
 	return c
 }
 
-// silent reports whether no layer has changed a key.
-func silent(layers []layer, key []byte) bool {
-	hash := hashOf(key)
-	for _, l := range layers {
-		if record := l.m.find(key, hash); record != 0 {
-			if _, changed := l.change(record); changed {
-				return false
-			}
-		}
-		if l.cleared.around(key) != nil {
-			return false
-		}
-	}
-	return true
+func (c *Cursor) batchIsSilent(key []byte) bool {
+	return c.own.find(key) == nil && c.ownCleared.around(key) == nil
 }
 
 func (c *Cursor) lastStored(lower []byte) []byte {
+	if c.cold == nil {
+		return nil
+	}
 	r := c.reader
 	r.reads++
+	r.rows.demand.seeks[tableOf(lower)].Add(1)
 	for valid := c.iter.Last(); valid && bytes.Compare(c.iter.Key()[prefixBytes:], lower) >= 0; valid = c.iter.Prev() {
-		r.rows.mu.Lock()
-		stands := silent(r.layers, c.iter.Key()[prefixBytes:])
-		r.rows.mu.Unlock()
-		if stands {
-			return bytes.Clone(c.iter.Key()[prefixBytes:])
+		if key := c.iter.Key()[prefixBytes:]; c.batchIsSilent(key) && c.kept.find(key) == nil && r.cleared.around(key) == nil {
+			return bytes.Clone(key)
 		}
 	}
 	r.Fail(c.iter.Error())
@@ -281,27 +300,36 @@ func (c *Cursor) Value() []byte { return c.reader.unwrap(c.key, c.Raw()) }
 // Raw returns the row as it is stored, for Import.PutRaw. It is valid until the cursor moves.
 func (c *Cursor) Raw() []byte {
 	switch c.from {
-	case none:
-		return nil
-	case len(c.layers):
+	case fromBatch:
+		return c.own.value()
+	case fromMemory:
+		return c.kept.value()
+	case fromPebble:
 		value, err := c.iter.ValueAndErr()
 		c.reader.Fail(err)
 		return value
+	default:
+		return nil
 	}
-	return c.layers[c.from].value
 }
 
 // Close releases the cursor.
 func (c *Cursor) Close() {
-	if c.iter == nil {
+	if c.closed {
 		return
 	}
+	r := c.reader
 	c.endGap()
-	if r := c.reader; c.reuse && r.db != nil && r.spare == nil && c.iter.Error() == nil {
+	if c.closed, c.from = true, none; r.own != nil {
+		c.countInBatch(-1)
+	}
+	if c.cold == nil {
+		return
+	}
+	if c.reuse && r.db != nil && r.spare == nil && c.iter.Error() == nil {
 		r.spare = c.iter
 	} else {
 		r.Fail(c.iter.Close())
 	}
-	c.iter, c.from = nil, none
 	c.keepGaps()
 }

@@ -23,15 +23,18 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
-// MemoryBytes is the most that the tables keep in memory while writing back keeps pace. It is taken only as rows are
-// written and read, and holds those of one or two million files. Beyond that a row costs a read of a file (journal 18).
-const MemoryBytes = blockCacheBytes + (1+keptGenerations)*generationBytes + filtersBytes
+// DefaultMemoryBytes holds the rows of a million files or so.
+const DefaultMemoryBytes = 512 << 20
 
+// A share is one part in so many of Options.MemoryBytes. The trees get what these leave.
 const (
-	blockCacheBytes = 128 << 20
-	// generationBytes also bounds how much of the log a restart applies again.
-	generationBytes = 64 << 20
-	filtersBytes    = 48 << 20
+	blockCacheShare, filtersShare = 8, 16
+	// Commits wait while maxUnsavedGenerations are not durable.
+	generationShare, maxGenerationBytes, maxUnsavedGenerations = 32, 64 << 20, 4
+	// The redo log is on the disk, but a start replays it into memory, at about 300 MB a second.
+	redoShare, maxRedoBytes = 2, 1 << 30
+	// Changes of under one part in leastRedoShare of a generation are written back at once.
+	leastRedoShare = 16
 
 	bloomBitsPerKey = 10
 	// maxSublevels is how deep level 0 may be before writing back waits for compactions.
@@ -53,8 +56,9 @@ type DB struct {
 
 	groups      sync.Map  // ID → *group
 	scratch     sync.Pool // of *scratch
+	memory      memory
 	filterBytes atomic.Int64
-	filtering   atomic.Bool // a filter is being built
+	warming     atomic.Bool // some group's tables are being loaded, or its filter built
 
 	mu     sync.RWMutex
 	closed bool
@@ -88,8 +92,9 @@ type Options struct {
 	Damaged func(Damage)
 	// ReadPatience is how long scrubs must have failed to read a file before that counts as damage.
 	ReadPatience time.Duration
-	// GenerationBytes is how much is written back at a time, up to 64 MiB, which is what 0 means.
-	GenerationBytes int64
+	// MemoryBytes is about the most that the tables keep in memory. It is taken only as rows are written and read.
+	// 0 means DefaultMemoryBytes.
+	MemoryBytes int64
 	// Parts are keys, in order, before which a write-back begins a new file for a busy group. A lookup then meets only the
 	// files of its own part, with their small filters and indexes, and none of the other parts' range deletions.
 	Parts []string
@@ -106,9 +111,13 @@ func Open(o Options) (*DB, error) {
 	fenced := &fence{FS: o.FS}
 	o.FS = fenced
 	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, readPatience: o.ReadPatience, sharesLookups: tablesOpenSlowly}
-	db.scratch.New = func() any { return &scratch{} }
-	db.writer = newWriter(db, min(cmp.Or(o.GenerationBytes, generationBytes), generationBytes), o.Parts)
+	db.scratch.New = func() any { return newScratch() }
+	memoryBytes := cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
+	db.writer = newWriter(db, memoryBytes, o.Parts)
 	db.options = pebbleOptions(db.disk)
+	db.options.CacheSize = memoryBytes / blockCacheShare
+	db.memory.writer, db.memory.maxFilterBytes = db.writer, memoryBytes/filtersShare
+	db.memory.maxBytes = memoryBytes - db.options.CacheSize - db.memory.maxFilterBytes - 2*db.writer.generationBytes
 	err := errors.Join(o.FS.RemoveAll(o.FS.PathJoin(o.Dir, importFolder)), o.FS.RemoveAll(o.FS.PathJoin(o.Dir, writeBackFolder)))
 	if err == nil {
 		dropOptions(o.FS, o.Dir)
@@ -121,7 +130,10 @@ func Open(o Options) (*DB, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open tables in %s: %w", o.Dir, err)
 	}
-	if err := db.disk.failure(); err != nil {
+	if err = db.disk.failure(); err == nil {
+		err = Blame(db.writer.replay())
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open tables in %s: %w", o.Dir, errors.Join(err, db.Close()))
 	}
 	db.disk.opened.Store(true)
@@ -147,8 +159,7 @@ func pebbleOptions(d *disk) *pebble.Options {
 		Logger:                pebbleLogger{d},
 		DisableWAL:            true,
 		FormatMajorVersion:    pebble.FormatVirtualSSTables, // See tableEnding.
-		CacheSize:             blockCacheBytes,
-		MemTableSize:          256 << 10, // Rows reach Pebble in files, so its own memtable stays empty.
+		MemTableSize:          256 << 10,                    // Rows reach Pebble in files, so its own memtable stays empty.
 		L0CompactionThreshold: 12,
 		L0StopWritesThreshold: math.MaxInt32, // See awaitCompactions.
 		LBaseMaxBytes:         512 << 20,
@@ -191,19 +202,24 @@ func (db *DB) enter() error {
 }
 
 // View returns a group's rows as they are now, whatever is committed or imported later.
-// Close it soon: it holds on to the memtables and files of its moment.
+// Close it soon: it holds on to the files of its moment, and commits must copy each node that they change.
 func (db *DB) View(group uint64) *Reader {
 	if err := db.enter(); err != nil {
 		return &Reader{group: group, err: err}
 	}
 	db.readers.Add(1)
 	r := &Reader{db: db, group: group, rows: db.groupOf(group)}
-	r.layers = r.room[:0]
-	// With the lock held nothing is frozen, so Pebble can have no change that is later than the layers.
 	r.rows.mu.Lock()
 	defer r.rows.mu.Unlock()
-	r.rows.show(r)
-	r.openStored()
+	// With the lock held nothing is committed, so Pebble can have no change that is later than the forest.
+	if r.rows.show(r); r.forest.partial == 0 {
+		return r
+	}
+	if old := r.rows.replaced; old != nil {
+		r.stored, r.err = old.Clone(pebble.CloneOptions{})
+	} else {
+		r.openStored()
+	}
 	return r
 }
 
@@ -214,7 +230,6 @@ func (db *DB) Batch(group uint64) *Batch {
 	}
 	db.readers.Add(1)
 	b := &Batch{Reader{db: db, group: group, rows: db.groupOf(group), own: db.scratch.Get().(*scratch)}}
-	b.layers = append(b.room[:0], b.own.now())
 	b.rows.mu.Lock()
 	defer b.rows.mu.Unlock()
 	b.rows.show(&b.Reader)
@@ -229,25 +244,30 @@ func (db *DB) Erase(group uint64) error {
 	defer db.users.Done()
 	if _, damaged := db.disk.damagedGroups.LoadAndDelete(group); damaged {
 		// A tombstone would leave the file to a compaction, which could not read it.
-		return db.replace(group, func() error { return db.pebble.Excise(context.Background(), groupRange(group)) })
+		empty := db.Import(group)
+		defer empty.Close()
+		if db.disk.full() {
+			_ = db.disk.Remove(db.disk.ballast) // The redo log may need room for a note.
+		}
+		return db.writer.alone(empty.replace)
 	}
 	db.groupOf(group).erase()
 	// The space returns only after a write-back, which a node that has given its replicas away might never need.
 	all := groupRange(group)
 	if bytes, err := db.pebble.EstimateDiskUsage(all.Start, all.End); err == nil && int64(bytes) >= db.writer.generationBytes {
+		db.writer.wantsAll.Store(true)
 		db.writer.want()
 	}
 	return db.disk.failure()
 }
 
-// replace runs a write that gives a group other rows in Pebble, and drops what memory has of the old.
-func (db *DB) replace(group uint64, write func() error) error {
-	return db.writer.alone(func() error {
-		g := db.groupOf(group)
-		g.forget(true)
-		defer g.forget(false)
-		return write()
-	})
+// allGroups returns those that memory knows of, in the order of their keys.
+func (db *DB) allGroups() (groups []*group) {
+	for _, g := range db.groups.Range {
+		groups = append(groups, g.(*group))
+	}
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	return groups
 }
 
 // Groups returns the groups that have rows.
@@ -258,9 +278,9 @@ func (db *DB) Groups() ([]uint64, error) {
 	defer db.users.Done()
 	// Memory is asked first, since rows move from there to Pebble.
 	hasRows := map[uint64]bool{}
-	for id, g := range db.groups.Range {
-		if g.(*group).hasChanges() {
-			view := db.View(id.(uint64))
+	for _, g := range db.allGroups() {
+		if g.hasRecordsOrSpans() {
+			view := db.View(g.id)
 			first := view.Scan(nil, []byte{endOfKeys})
 			hasRows[view.group] = first.Valid()
 			first.Close()
@@ -269,7 +289,7 @@ func (db *DB) Groups() ([]uint64, error) {
 			}
 		}
 	}
-	iter, err := db.pebble.NewIter(nil)
+	iter, err := db.pebble.NewIter(&pebble.IterOptions{UpperBound: redoKey(0, 0, 0)})
 	if err != nil {
 		return nil, Blame(err)
 	}

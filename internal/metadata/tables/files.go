@@ -2,8 +2,11 @@ package tables
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"math"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +34,8 @@ func (f *newFiles) set(group uint64, key, value []byte) {
 		f.err = f.writer.Set(f.key, value)
 	}
 }
+
+func (f *newFiles) setChunk(redoKey, data []byte) { f.set(math.MaxUint64, redoKey[prefixBytes:], data) }
 
 func (f *newFiles) delete(group uint64, key []byte) {
 	if f.ready(group, key) {
@@ -86,6 +91,21 @@ func (f *newFiles) end() error {
 		f.err, f.writer = cmp.Or(f.err, f.writer.Close()), nil
 	}
 	return f.err
+}
+
+// ingest has Pebble take the files, and drop what it has in a range if that is not empty, in one durable step.
+func (f *newFiles) ingest(excised pebble.KeyRange) error {
+	ctx, err := context.Background(), f.end()
+	switch {
+	case err != nil:
+	case len(f.paths) > 0 && excised.Valid():
+		_, err = f.db.pebble.IngestAndExcise(ctx, f.paths, nil, nil, excised)
+	case len(f.paths) > 0:
+		err = f.db.pebble.Ingest(ctx, f.paths)
+	case excised.Valid():
+		err = f.db.pebble.Excise(ctx, excised)
+	}
+	return err
 }
 
 // close removes the files that Pebble has not taken. What it fails to remove goes at the next Open.

@@ -12,8 +12,6 @@ const (
 	filterBitsPerRow, leastFilterBitsPerRow = 24, 6
 	// rowDiskBytes is about what a small row takes in Pebble's files.
 	rowDiskBytes = 64
-	// A lookup in Pebble costs about as much as reading rowsPerMiss rows in order, and any new filter leastMisses lookups.
-	rowsPerMiss, leastMisses = 128, 64
 	// leastRows is the room that any filter has.
 	leastRows = 1024
 	// rowsPerSlice are read in about half a millisecond.
@@ -93,36 +91,21 @@ func (g *group) setFilter(f *filter) {
 	g.filter = f
 }
 
-// missed counts lookups in which Pebble found nothing. Once they have cost as much as reading all the group's keys, that
-// is done, for a new filter. This one rule serves a restart, a filter that has filled up, and a group not worth one.
-func (g *group) missed(lookups int64) {
-	db := g.db
-	if g.misses.Add(lookups) < max(g.patience.Load(), leastMisses) || !db.filtering.CompareAndSwap(false, true) {
-		return
-	}
-	db.users.Add(1) // The caller is one, so the tables are still open.
-	go func() {
-		defer db.users.Done()
-		defer db.filtering.Store(false)
-		if err := g.renewFilter(); err != nil {
-			// Pebble has reported any damage, and lookups go on without a new filter.
-			db.disk.log.Debug("no filter was built", "group", g.id, "error", err)
-		}
-	}()
-}
-
+// renewFilter builds one anew, once the lookups in which Pebble found nothing have cost as much as reading all the group's
+// keys. This one rule serves a restart, a filter that has filled up, and a group not worth one.
 func (g *group) renewFilter() error {
-	all := groupRange(g.id)
-	diskBytes, err := g.db.pebble.EstimateDiskUsage(all.Start, all.End)
-	rows := int64(diskBytes/rowDiskBytes) + leastRows
-	if g.patience.Store(rows / rowsPerMiss); err == nil && g.misses.Load() < g.patience.Load() {
-		return nil
-	}
-	defer g.misses.Store(0)
-	_, old, _ := g.unwritten()
-	free, least := filtersBytes-g.db.filterBytes.Load()+old.sizeBytes(), rows*leastFilterBitsPerRow/8
-	if err != nil || free < least {
+	diskBytes, err := g.diskBytes(allKeys())
+	rows := diskBytes/rowDiskBytes + leastRows
+	if err != nil || g.demand.misses.Load() < max(rows/rowsPerSeek, leastSeeks) {
 		return err
+	}
+	defer g.demand.misses.Store(0)
+	g.mu.Lock()
+	old, needless := g.filter, g.forest.partial == 0
+	g.mu.Unlock()
+	free, least := g.db.memory.maxFilterBytes-g.db.filterBytes.Load()+old.sizeBytes(), rows*leastFilterBitsPerRow/8
+	if needless || free < least {
+		return nil
 	}
 	// A roomy filter must not leave the groups that come later with none.
 	bytes := max(least, min(rows*filterBitsPerRow/8, free/4))
@@ -145,12 +128,11 @@ func (g *group) endFilling(next *filter, filled bool) {
 // fill adds the keys that Pebble has between two write-backs. Every later one adds its own.
 func (g *group) fill(next *filter) error {
 	var iter *pebble.Iterator
-	all := groupRange(g.id)
 	if err := g.db.writer.alone(func() (err error) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.nextFilter = next
-		iter, err = g.db.pebble.NewIter(&pebble.IterOptions{LowerBound: all.Start, UpperBound: all.End})
+		iter, err = g.newIter(allKeys())
 		return err
 	}); err != nil {
 		return err

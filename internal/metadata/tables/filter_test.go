@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// filteredKeys are many more than the generations in memory hold, so most rows are in Pebble alone, behind the filter.
+// filteredKeys are many more than memory holds, so most rows are in Pebble alone, behind the filter.
 const filteredKeys = 20_000
 
 // everyRow checks a reader by a lookup of every key that there could be, and by a scan, as a digest or a snapshot makes it.
@@ -93,7 +93,7 @@ func TestFiltersHideNoRowWhileTheyAreRenewedBesideWriteBacksAndImports(t *testin
 			groups := []*history{{states: []model{{}}}, {states: []model{{}}}, {states: []model{{}}}}
 			filtered := 0
 			for range 3 {
-				db := open(t, Options{FS: fs, GenerationBytes: 8 << 10 << seed})
+				db := open(t, Options{FS: fs, MemoryBytes: 256 << 10 << seed})
 				for group, h := range groups {
 					h.recover(t, db, uint64(group))
 				}
@@ -128,7 +128,8 @@ func TestFiltersHideNoRowWhileTheyAreRenewedBesideWriteBacksAndImports(t *testin
 					if r.filter != nil {
 						filtered++
 					}
-					r.misses += uint64(random.IntN(2)) << 20
+					r.misses = uint64(random.IntN(2)) << 20
+					r.reads = r.misses
 					r.Close()
 				}
 				fs = fs.PowerLoss(random.IntN(2)*50, random.Uint64())
@@ -144,8 +145,8 @@ func TestFiltersHideNoRowWhileTheyAreRenewedBesideWriteBacksAndImports(t *testin
 // The test above leaves it to chance what happens while a filter is filled, and that seldom takes as long as an import.
 func TestAFilterThatWasFilledBeforeAChangeHidesNoRowAfterIt(t *testing.T) {
 	t.Parallel()
-	db, random := open(t, Options{FS: disktest.New(), GenerationBytes: 8 << 10}), rand.New(rand.NewPCG(1, 2))
-	db.filtering.Store(true) // Only this test renews filters.
+	db, random := open(t, Options{FS: disktest.New(), MemoryBytes: 64 << 10}), rand.New(rand.NewPCG(1, 2))
+	db.warming.Store(true) // Only this test renews filters.
 	h, other := &history{states: []model{{}}}, &history{states: []model{{}}}
 	scatter := func(h *history, group uint64) {
 		for range 20 {

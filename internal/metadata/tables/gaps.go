@@ -7,18 +7,18 @@ const (
 	gapSteps = 64
 	// A jump costs about jumpSteps, so a stretch with many has their spans joined into one.
 	jumpSteps = 4
-	// maxGaps bounds what one cursor reports.
+	// maxGaps bounds what one cursor reports, and the cleared spans of a group that takes more.
 	maxGaps = 256
 )
 
-// gapFinder notes where a view's cursor stepped over many deleted keys, and met no row below the active memtable.
-// Such a gap is then cleared in that memtable, which changes no row: what lies below is deleted or overwritten for good,
-// and rows that have been put since lie above. Later cursors jump over it, and Pebble gets a range deletion, which
-// compactions heed. No count of work changes, so replicas need not agree on gaps.
+// gapFinder notes where a view's cursor stepped over many of Pebble's keys, and met no row that Pebble has or is
+// getting. Such a gap is then cleared, which changes no row: what Pebble has there is deleted or overwritten for good.
+// Later cursors jump over it, and Pebble gets a range deletion, which compactions heed. No count of work changes, so
+// replicas need not agree on gaps.
 type gapFinder struct {
 	lower []byte
 	open  bool
-	// steps counts deleted keys in memory, and jumps. began is the count of all steps at lower.
+	// steps counts jumps. began is the count of all steps at lower.
 	steps, began int
 	found        []span
 }
@@ -33,27 +33,32 @@ func (c *Cursor) beginGap(key []byte) {
 	}
 }
 
-// endGap ends a stretch at the next key below the active memtable, where it begins another, if it does.
-func (c *Cursor) endGap() bool {
-	f := &c.gaps
-	if !f.open || c.reader.err != nil {
-		return false
+// endGap ends a stretch at the cursor's row, and begins another after it.
+func (c *Cursor) endGap() {
+	if c.cold == nil || !c.gaps.open || c.reader.err != nil {
+		return
 	}
-	from, upper := c.least(1)
-	if from == none {
+	f, upper := &c.gaps, c.key
+	if c.from == none {
 		upper = c.bounds.upper
 	}
 	steps := c.steps()
 	if steps-f.began >= gapSteps && bytes.Compare(f.lower, upper) < 0 && len(f.found) < maxGaps {
 		f.found = append(f.found, span{bytes.Clone(f.lower), bytes.Clone(upper)})
 	}
-	f.lower, f.began = append(f.lower[:0], upper...), steps
-	return true
+	f.lower, f.began = append(append(f.lower[:0], upper...), 0), steps
 }
 
-// keepGaps does nothing for a scan that failed, which may have taken unread rows for a gap.
+// keepGaps does nothing for a scan that failed, which may have taken unread rows for a gap, nor after a write-back, which
+// may have given Pebble rows there.
 func (c *Cursor) keepGaps() {
-	if r := c.reader; len(c.gaps.found) > 0 && r.db != nil && r.Err() == nil {
-		r.rows.note(r.active, func() { r.active.hide(c.gaps.found...) })
+	r, g := c.reader, c.reader.rows
+	if len(c.gaps.found) == 0 || r.db == nil || r.Err() != nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.rewrites == r.rewrites && len(g.cleared) < maxGaps {
+		g.hide(c.gaps.found...)
 	}
 }

@@ -10,7 +10,12 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
-func openEmpty(t testing.TB) *DB { return open(t, Options{FS: disktest.New()}) }
+// openEmpty returns tables of which none becomes whole, so that scans ask Pebble.
+func openEmpty(t testing.TB) *DB {
+	db := open(t, Options{FS: disktest.New()})
+	db.warming.Store(true)
+	return db
+}
 
 func name(i int) []byte { return fmt.Appendf(nil, "f%07d", i) }
 
@@ -45,6 +50,9 @@ func keysOf(c *Cursor) (string, int) {
 	var keys []string
 	for ; c.Valid(); c.Next() {
 		keys = append(keys, string(c.Key()))
+	}
+	if c.cold == nil {
+		return strings.Join(keys, " "), 0
 	}
 	return strings.Join(keys, " "), c.steps()
 }
@@ -92,9 +100,9 @@ func TestTombstonesAreSteppedOverOnlyOnce(t *testing.T) {
 					must(t, db.Flush(t.Context()))
 				}
 				left := every(keepEvery, rows)
-				// Pebble may have compacted its tombstones away already.
+				// Pebble may have compacted its tombstones away already, and those in memory take no steps.
 				first, second := listingSteps(t, db, left...), listingSteps(t, db, left...)
-				if first < rows-len(left) && flushed != "the deletions" || second > 200 {
+				if first < rows-len(left) && flushed == "the rows" || second > 200 {
 					t.Fatalf("the first scan took %d steps and the second %d", first, second)
 				}
 				must(t, db.Flush(t.Context()))
@@ -227,7 +235,7 @@ func TestScanThatFailedLeavesNoGap(t *testing.T) {
 			r.Fail(fmt.Errorf("a block could not be read"))
 		}
 		c.Close()
-		if kept := len(db.groupOf(1).active.cleared); (kept == 0) != fails {
+		if kept := len(db.groupOf(1).cleared); (kept == 0) != fails {
 			t.Fatalf("%d gaps are kept, and the scan failed: %v", kept, fails)
 		}
 	}
@@ -236,11 +244,11 @@ func TestScanThatFailedLeavesNoGap(t *testing.T) {
 func TestGapsAreBounded(t *testing.T) {
 	const gaps = 2 * maxGaps
 	db := withGaps(t, gaps)
-	active := db.groupOf(1).active
-	before := active.sizeBytes()
-	listingSteps(t, db, every(2*gapSteps, gaps*2*gapSteps)...)
-	if kept, bytes := len(active.cleared), active.sizeBytes()-before; kept == 0 || kept > maxGaps || bytes < kept*spanBytes {
-		t.Fatalf("one scan left %d gaps, which count as %d bytes of the memtable", kept, bytes)
+	for range 3 {
+		listingSteps(t, db, every(2*gapSteps, gaps*2*gapSteps)...)
+	}
+	if kept := len(db.groupOf(1).cleared); kept == 0 || kept > maxGaps {
+		t.Fatalf("the scans left %d gaps", kept)
 	}
 }
 

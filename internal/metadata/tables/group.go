@@ -1,134 +1,225 @@
 package tables
 
 import (
+	"bytes"
+	"slices"
 	"sync"
-	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// maxCopyBytes leaves out rows that cost more to decode than to find.
-const maxCopyBytes = 4 << 10
-
-// group is what memory holds of one group's rows. From the top they lie in the active memtable, the frozen one, and
-// Pebble. Writing the frozen one back changes no row, so a reader may have Pebble from before that or after.
+// group is what memory holds of one group's rows. A key's record in the forest says what it has. Without one it has
+// nothing if its table is whole or it lies in a cleared span, and otherwise what Pebble has.
 type group struct {
 	db *DB
 	id uint64
 
-	// mu guards the fields below and what the memtables hold. Nobody waits for the disk with it.
+	// mu guards the fields below, and is held for each change to the forest. Nobody waits for the disk with it.
 	mu     sync.Mutex
-	active *memtable
-	frozen *memtable // nil unless it is being written back
+	forest *forest
+	// pins are the moments of the open readers, in order. They need no lock, since no node that they have is changed.
+	pins  []epoch
+	epoch epoch
+	// cleared hides rows that Pebble still has. clearedSince is what has been added since the last write-back began.
+	cleared, clearedSince spans
+	// Pebble may have the changes up to writing, or be about to get them.
+	writing generation
+	// rewrites counts the times that Pebble's rows have changed, or have begun to.
+	rewrites uint64
+	redo     redo
 	// filter has every key that Pebble has, or is nil. nextFilter is being built to take its place.
 	filter, nextFilter *filter
-	// replacing says that Pebble's rows are about to be others, so nothing that is read of them may be kept.
-	replacing bool
+	// replaced has Pebble's old rows while an import gives it others.
+	replaced *pebble.Iterator
+	// loading is set while a table is copied from Pebble, until something is dropped from memory.
+	loading bool
+	// used says that there has been a reader since the last eviction.
+	used bool
 
-	// misses counts the lookups that Pebble has done in vain, of which patience are worth a new filter.
-	misses, patience atomic.Int64
+	demand demand
 }
 
 // groupOf never drops a group, since a view or a batch may be about to use it.
 func (db *DB) groupOf(id uint64) *group {
 	g, found := db.groups.Load(id)
 	if !found {
-		g, _ = db.groups.LoadOrStore(id, &group{db: db, id: id, active: &memtable{}})
+		g, _ = db.groups.LoadOrStore(id, &group{db: db, id: id, epoch: 1, forest: newForest(1, false)})
 	}
 	return g.(*group)
 }
 
 // show gives a reader the present moment. It needs the lock.
 func (g *group) show(r *Reader) {
-	r.active, r.filter = g.active, g.filter
-	r.layers = append(r.layers, g.active.now())
-	if g.frozen != nil {
-		r.layers = append(r.layers, g.frozen.now())
+	r.moment = moment{g.forest, g.cleared, g.filter, g.epoch, g.writing, g.rewrites}
+	g.pins, g.epoch, g.used = append(g.pins, g.epoch), g.epoch+1, true
+}
+
+// unpin needs the lock.
+func (g *group) unpin(pin epoch) {
+	at, _ := slices.BinarySearch(g.pins, pin)
+	g.pins = slices.Delete(g.pins, at, at+1)
+}
+
+// editor changes a group's forest while its lock is held.
+type editor struct {
+	*group
+	sharing
+	generation generation
+	grownBytes int
+}
+
+// edit takes the lock, until done.
+func (g *group) edit() editor {
+	g.mu.Lock()
+	return g.editLocked()
+}
+
+func (g *group) editLocked() editor {
+	e := editor{group: g, sharing: sharing{now: g.epoch}, generation: g.db.writer.now()}
+	if n := len(g.pins); n > 0 {
+		e.newestRead = g.pins[n-1]
+	}
+	if !e.owns(g.forest.epoch) {
+		g.forest = g.forest.clone(e.now)
+	}
+	return e
+}
+
+func (e *editor) done() {
+	e.mu.Unlock()
+	e.db.memory.grow(e.grownBytes)
+}
+
+// reachesPebble reports whether Pebble may have, or be about to get, a row with a record's key.
+func (g *group) reachesPebble(r record) bool {
+	return r.stamp()&stored != 0 || r.stamp().changed() <= g.writing
+}
+
+// set puts a row, or deletes it if the value is empty. A row that Pebble never had leaves nothing behind.
+func (e *editor) set(key, value []byte) {
+	var p path
+	t := e.forest.plant(tableOf(key))
+	e.grownBytes -= t.bytes
+	t.locate(e.sharing, &p, key)
+	made := e.generation.stamp()
+	if p.found && e.reachesPebble(p.record()) || !p.found && !t.whole && e.filter.mayHave(hashOf(key)) {
+		made |= stored
+	}
+	if len(value) > 0 || made&stored != 0 {
+		t.put(e.sharing, &p, made, key, value)
+	} else if p.found {
+		t.remove(e.sharing, &p)
+	}
+	e.grownBytes += t.bytes
+}
+
+func (e *editor) deleteRange(s span) {
+	inPebble := false
+	for table, last := s.tables(); table <= last; table++ {
+		t := e.forest.tree(table)
+		inPebble = inPebble || !t.whole
+		e.grownBytes -= t.bytes
+		t.removeRange(e.sharing, s, func(r record) { inPebble = inPebble || e.reachesPebble(r) })
+		e.grownBytes += t.bytes
+	}
+	if inPebble {
+		e.hide(span{bytes.Clone(s.lower), bytes.Clone(s.upper)})
 	}
 }
 
-// change runs a change to the active memtable, and counts its memory. It needs the lock.
-func (g *group) change(change func()) {
-	before := g.active.sizeBytes()
-	change()
-	g.db.writer.grow(g.active.sizeBytes() - before)
+// hide needs the lock.
+func (g *group) hide(more ...span) {
+	g.cleared, g.clearedSince = g.cleared.with(more...), g.clearedSince.with(more...)
 }
 
-func (g *group) commit(batch *memtable) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.change(func() { g.active.apply(batch) })
-}
-
-// note keeps what a reader has learned of the rows below the memtable that was active at its moment. That stays true for
-// as long as the memtable is, since every change goes into it. A reader never waits for room.
-func (g *group) note(active *memtable, keep func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.active == active && !g.replacing && !g.db.writer.full() {
-		g.change(keep)
-	}
-}
-
-// freeze ends the active memtable's generation. The one before must have been written back. The caller takes the bytes off the count.
-func (g *group) freeze(generation uint64) (bytes int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if bytes = g.active.sizeBytes(); bytes > 0 {
-		g.active.generation = generation
-		g.frozen, g.active = g.active, memtableAbove(g.active)
-	}
-	return bytes
-}
-
-// unwritten returns the frozen memtable, if any, and the filters that its keys must go into.
-func (g *group) unwritten() (frozen *memtable, current, next *filter) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.frozen, g.filter, g.nextFilter
-}
-
-func (g *group) hasChanges() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.active.hasChanges() || g.frozen != nil
-}
-
-// markWritten follows the frozen memtable's arrival in Pebble.
-func (g *group) markWritten() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.frozen = nil
-}
-
-// evict forgets the generations before one. A group that has been idle for all the rest gives up its filter too.
-func (g *group) evict(oldest uint64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	// Every link is cut, or a long scan would keep all of them alive.
-	for m, below := g.active, g.active.below.Load(); below != nil; m, below = below, below.below.Load() {
-		if below.generation < oldest {
-			m.below.Store(nil)
+// keepCopies adds those of some records, which were read from Pebble, whose keys have not changed since.
+func (e *editor) keepCopies(records []byte) {
+	var p path
+	for r := range eachRecord(records) {
+		t := e.forest.plant(tableOf(r.key()))
+		e.grownBytes -= t.bytes
+		if t.locate(e.sharing, &p, r.key()); !p.found && e.cleared.around(r.key()) == nil {
+			t.put(e.sharing, &p, e.generation.stamp()|stored|copied, r.key(), r.value())
 		}
+		e.grownBytes += t.bytes
 	}
-	if g.active.below.Load() == nil {
-		g.setFilter(nil)
+	e.db.memory.countCopies(len(records))
+}
+
+// drop empties memory of the group's records.
+func (e *editor) drop(whole bool) {
+	for _, t := range e.forest.planted {
+		e.grownBytes -= t.bytes
 	}
+	e.forest, e.loading = newForest(e.now, whole), false
 }
 
 // erase deletes every row, without a visit to each.
 func (g *group) erase() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.change(func() {
-		g.active = memtableAbove(g.active.below.Load())
-		g.active.hide(span{upper: []byte{endOfKeys}})
-	})
+	e := g.edit()
+	defer e.done()
+	e.drop(true)
+	g.hide(allKeys())
+	g.db.writer.grow(g.redo.deleteRange(e.generation, allKeys()))
 }
 
 // forget leaves the rows to Pebble alone, whatever has not been written back. No write-back may be under way.
-func (g *group) forget(replacing bool) {
+func (g *group) forget() {
+	e := g.edit()
+	defer e.done()
+	e.drop(false)
+	g.db.writer.grow(-g.redo.dropUpTo(e.generation))
+	g.cleared, g.clearedSince, g.nextFilter, g.replaced = nil, nil, nil, nil
+	g.rewrites++
+	g.setFilter(nil)
+	g.demand.patience.Store(0)
+}
+
+// leavesPerTurn take about a tenth of a millisecond, for which a commit may have to wait.
+const leavesPerTurn = 32
+
+// visitLeaves shows visit a table's wanted leaves in order, and lets it change them. The lock is let go after every few,
+// for between, which may end the visit. Records that change meanwhile may be seen or not, and the others are seen once.
+func (g *group) visitLeaves(table int, wanted func(*node) bool, visit func(e *editor, t *tree, leaf *node, from int), between func() bool) {
+	var next []byte
+	for more := true; more; more = between() && more {
+		e := g.edit()
+		t := e.forest.tree(table)
+		e.grownBytes -= t.bytes
+		for range leavesPerTurn {
+			leaf, from := t.root.first(next, wanted)
+			if more = leaf != nil; !more {
+				break
+			}
+			next = leaf.appendEnd(next[:0])
+			visit(&e, t, leaf, from)
+		}
+		e.grownBytes += t.bytes
+		e.done()
+	}
+}
+
+// tables returns those whose roots are wanted.
+func (g *group) tables(wanted func(*node) bool) (tables []int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.change(func() { g.active = &memtable{} })
-	g.frozen, g.nextFilter, g.replacing = nil, nil, replacing
-	g.setFilter(nil)
+	for table, t := range g.forest.planted {
+		if t.root != nil && wanted(t.root) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// hasUnsaved reports whether a crash would lose a change.
+func (g *group) hasUnsaved() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.redo.chunks) > 0
+}
+
+func (g *group) hasRecordsOrSpans() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.forest.trees) > 1 || len(g.cleared) > 0
 }

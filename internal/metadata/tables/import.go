@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -52,16 +53,43 @@ func (im *Import) Commit(ctx context.Context) error {
 		return err
 	}
 	defer db.users.Done()
-	// The old rows must not go back in time if the import fails, nor for a view that is made meanwhile.
-	if db.groupOf(im.group).hasChanges() {
+	// The old rows must not go back in time if the import fails, and the tables with it.
+	if db.groupOf(im.group).hasUnsaved() {
 		if err := db.writer.flush(ctx); err != nil {
 			return err
 		}
 	}
-	return db.replace(im.group, func() error {
-		_, err := db.pebble.IngestAndExcise(context.Background(), im.files.paths, nil, nil, groupRange(im.group))
+	return db.writer.alone(im.replace)
+}
+
+// replace gives Pebble the new rows, and drops what memory and the redo log have of the old. It needs the writer's token.
+func (im *Import) replace() error {
+	g, w := im.db.groupOf(im.group), im.db.writer
+	old, err := im.db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
 		return err
-	})
+	}
+	defer old.Close()
+	defer g.setReplaced(nil)
+	inRedo, ended := g.setReplaced(old) > w.written, w.endGeneration()
+	if inRedo {
+		im.files.setChunk(redoKey(ended, im.group, 0), []byte{replacedChunk})
+	}
+	if err := im.files.ingest(groupRange(im.group)); err != nil {
+		return err
+	}
+	if g.forget(); inRedo {
+		w.logged(ended, 1)
+	}
+	return nil
+}
+
+// setReplaced returns the last generation in which the redo log has changes of the group.
+func (g *group) setReplaced(old *pebble.Iterator) generation {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.replaced = old
+	return g.redo.saved
 }
 
 // Close removes the files that Commit has not taken.

@@ -21,17 +21,20 @@ const (
 	modelKeys = 600
 )
 
+// modelKey spreads the keys over a few tables, of which some can be whole and others not.
+func modelKey(i int) []byte { return append([]byte{byte('a' + i/250*2)}, name(i)...) }
+
 // Keys that end in a zero byte are their neighbours' very next, which tries the ends of spans.
 func randomKey(random *rand.Rand) []byte {
-	return append(name(random.IntN(modelKeys)), make([]byte, random.IntN(2))...)
+	return append(modelKey(random.IntN(modelKeys)), make([]byte, random.IntN(2))...)
 }
 
 func randomSpan(random *rand.Rand) (lower, upper []byte) {
 	if random.IntN(4) == 0 {
-		return name(0), name(modelKeys)
+		return modelKey(0), modelKey(modelKeys)
 	}
 	first := random.IntN(modelKeys)
-	return append(name(first), make([]byte, random.IntN(2))...), name(first + 1 + random.IntN(1<<random.IntN(9)))
+	return append(modelKey(first), make([]byte, random.IntN(2))...), modelKey(first + 1 + random.IntN(1<<random.IntN(9)))
 }
 
 func (m model) keys(lower, upper []byte) (keys []string) {
@@ -56,8 +59,8 @@ func (m model) change(b *Batch, random *rand.Rand) {
 		b.Delete(key)
 	case n < 94:
 		for i, last := random.IntN(modelKeys), random.IntN(modelKeys); i < last; i++ {
-			m[string(name(i))] = strconv.Itoa(last)
-			b.Put(name(i), row(strconv.Itoa(last)))
+			m[string(modelKey(i))] = strconv.Itoa(last)
+			b.Put(modelKey(i), row(strconv.Itoa(last)))
 		}
 	default:
 		for _, key := range m.keys(lower, upper) {
@@ -77,7 +80,7 @@ func (m model) check(t *testing.T, r *Reader, random *rand.Rand, meanwhile func(
 		key, got, work := randomKey(random), &consensuspb.Entry{}, r.Work()
 		want, has := m[string(key)]
 		r.Expect(key)
-		r.Expect(name(len(m)))
+		r.Expect(modelKey(len(m)))
 		if found := r.Get(key, got); found != has || string(got.Data) != want || len(want) < 100 && r.Work() != work+1 {
 			t.Errorf("%q is %.20q for %d work, want %.20q (%v)", key, got.Data, r.Work()-work, want, r.Err())
 		}
@@ -214,6 +217,9 @@ func (h *history) step(t *testing.T, db *DB, group uint64, random *rand.Rand) {
 		t.Errorf("a new view has state %d of %d", n, h.newest())
 	}
 	h.states[h.newest()].check(t, r, random, nil)
+	for _, each := range r.forest.planted {
+		checkTree(t, each)
+	}
 }
 
 // recover checks that a crash has left one whole state, which is no older than the last flush.
@@ -235,13 +241,13 @@ func (h *history) recover(t *testing.T, db *DB, group uint64) {
 }
 
 func TestTablesAgreeWithAMapThroughWriteBacksAndCrashes(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			fs, random := disktest.New(), rand.New(rand.NewPCG(seed, 0))
 			groups := []*history{{states: []model{{}}}, {states: []model{{}}}}
 			for range 4 {
-				db := open(t, Options{FS: fs, GenerationBytes: 16 << 10 << (2 * (seed % 3)), Parts: []string{string(name(100)), string(name(101)), string(name(400))}})
+				db := open(t, Options{FS: fs, MemoryBytes: 32 << 10 << (2 * (seed % 4)), Parts: []string{string(modelKey(100)), string(modelKey(101)), string(modelKey(400))}})
 				for group, h := range groups {
 					h.recover(t, db, uint64(group))
 				}

@@ -14,7 +14,7 @@ func TestALongBatchReadsRightWhileItsRowsAreWrittenBack(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			db, random := open(t, Options{FS: disktest.New(), GenerationBytes: 64 << 10}), rand.New(rand.NewPCG(seed, 0))
+			db, random := open(t, Options{FS: disktest.New(), MemoryBytes: 16 << 10 << (seed / 2 * 4)}), rand.New(rand.NewPCG(seed, 0))
 			db.sharesLookups = seed%2 == 0
 			h := &history{states: []model{{}}}
 			for round := 0; round < 4 && !t.Failed(); round++ {

@@ -73,7 +73,7 @@ func (d *disk) report(path string, first, last []byte, err error) {
 }
 
 func soleGroup(first, last []byte) uint64 {
-	if len(first) < prefixBytes || len(last) < prefixBytes || !slices.Equal(first[:prefixBytes], last[:prefixBytes]) {
+	if len(first) < prefixBytes || len(last) < prefixBytes || isRedoKey(last) || !slices.Equal(first[:prefixBytes], last[:prefixBytes]) {
 		return 0
 	}
 	return binary.BigEndian.Uint64(first)

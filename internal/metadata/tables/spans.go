@@ -6,11 +6,22 @@ import (
 	"sort"
 )
 
-// spanBytes is what a span costs beside its keys.
-const spanBytes = 48
-
 // span is the keys from lower up to, but not including, upper.
 type span struct{ lower, upper []byte }
+
+func allKeys() span { return span{upper: []byte{endOfKeys}} }
+
+func (s span) has(key []byte) bool {
+	return bytes.Compare(s.lower, key) <= 0 && bytes.Compare(key, s.upper) < 0
+}
+
+// tables returns the first and the last that can have keys in the span.
+func (s span) tables() (first, last int) {
+	if last = tableOf(s.upper); len(s.upper) == 1 && last > 0 {
+		last--
+	}
+	return tableOf(s.lower), last
+}
 
 // spans are in order, and apart. Readers share them, so neither the list nor a span is ever changed.
 type spans []span
@@ -22,6 +33,9 @@ func (s spans) from(key []byte) spans {
 
 // around returns the span that holds a key, or nil.
 func (s spans) around(key []byte) *span {
+	if len(s) == 0 {
+		return nil
+	}
 	if rest := s.from(key); len(rest) > 0 && bytes.Compare(rest[0].lower, key) <= 0 {
 		return &rest[0]
 	}

@@ -1,6 +1,6 @@
 // Package tables keeps the state of all of a node's groups in one Pebble database, each group under its own
-// prefix, with the recent changes in memory above it. The Raft log is the only log: a crash returns each group to some
-// earlier batch, from which the entries are applied again. docs/tables.md has the design.
+// prefix, with as many rows as fit in memory above it. A crash returns each group to its last batch before some flush,
+// from which the Raft log's entries are applied again. docs/tables.md has the design.
 //
 // Reads do not return errors one by one. The first failure sticks, and nothing that was read or
 // written may be believed until Err has returned nil. That keeps state machines plain.
@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,8 +29,18 @@ type Row interface {
 	UnmarshalVT([]byte) error
 }
 
-// maxLayers are a batch's own writes, the active memtable and the frozen one.
-const maxLayers = 3
+// usualKeyBytes is room for a key that spares most an allocation.
+const usualKeyBytes = 96
+
+// moment is a group as it was at one time.
+type moment struct {
+	forest   *forest
+	cleared  spans
+	filter   *filter
+	pin      epoch
+	writing  generation
+	rewrites uint64
+}
 
 // Reader reads one group's rows. It is for one goroutine at a time.
 //
@@ -39,19 +50,16 @@ type Reader struct {
 	rows *group
 	own  *scratch // nil in a view
 
-	// These are the group as it was when the reader was made. The topmost layer comes first.
-	layers []layer
-	room   [maxLayers]layer
-	active *memtable
-	filter *filter
+	moment
 	// stored is Pebble's rows. It is an iterator, not one of Pebble's snapshots: an import takes rows from under those, and
 	// closing one waits for the manifest. A batch needs none, and reads Pebble as it is, since no later change can have got there.
+	// Nor does a view whose tables are all whole.
 	stored *pebble.Iterator
 	// spare is the iterator of the last cursor from Last. It keeps its files open for the next: a commit's check has one for each path.
 	spare *pebble.Iterator
 
-	// expected are the hashes of keys that are about to be read.
-	expected []uint64
+	// copies are the records of rows that a view has read from Pebble, for memory to keep.
+	copies []byte
 
 	group uint64
 	key   []byte
@@ -131,17 +139,29 @@ func (r *Reader) Close() {
 		r.own.reset()
 		r.db.scratch.Put(r.own)
 	}
+	r.leave()
 	if r.reads > 0 {
 		r.db.reads.Add(r.reads)
 		r.db.seeks.Add(r.reads - r.nexts)
-	}
-	if r.misses > 0 {
-		r.rows.missed(int64(r.misses))
+		r.rows.sought(int64(r.reads-r.nexts), int64(r.misses))
 	}
 	r.db.readers.Add(-1)
 	r.db.users.Done()
-	r.db, r.own, r.stored, r.spare, r.active, r.filter = nil, nil, nil, nil, nil, nil
-	clear(r.layers)
+	r.db, r.own, r.stored, r.spare, r.moment, r.copies = nil, nil, nil, nil, moment{}, nil
+}
+
+// leave gives up the reader's moment. Its copies are kept unless there has been a write-back, after which memory may no
+// longer know of a later change.
+func (r *Reader) leave() {
+	g := r.rows
+	g.mu.Lock()
+	if g.unpin(r.pin); len(r.copies) == 0 || g.rewrites != r.rewrites || r.err != nil || r.db.memory.farExceeded() {
+		g.mu.Unlock()
+		return
+	}
+	e := g.editLocked()
+	defer e.done()
+	e.keepCopies(r.copies)
 }
 
 // open reports whether there is anything to read or write, and fails if there is not.
@@ -171,12 +191,10 @@ func (r *Reader) Value(key []byte) (encoded []byte, found bool) {
 		return nil, false
 	}
 	r.work++
-	r.fetchExpected()
-	hash := hashOf(key)
-	value, settled := r.recent(key, hash)
+	value, settled := r.inMemory(key)
 	found = len(value) > 0
-	if !settled && r.filter.mayHave(hash) {
-		value, found = r.older(key, hash)
+	if !settled {
+		value, found = r.inPebble(key)
 	}
 	if found {
 		encoded = r.unwrap(key, value)
@@ -184,36 +202,28 @@ func (r *Reader) Value(key []byte) (encoded []byte, found bool) {
 	return encoded, found && r.err == nil
 }
 
-// recent looks in the layers, which Pebble may not have yet.
-func (r *Reader) recent(key []byte, hash uint64) (value []byte, settled bool) {
-	r.rows.mu.Lock()
-	defer r.rows.mu.Unlock()
-	r.filter.prefetch(hash)
-	for _, l := range r.layers {
-		l.m.index.prefetch(hash)
-	}
-	for _, l := range r.layers {
-		if value, settled = l.get(key, hash); settled {
-			break
+// inMemory reports whether memory settles what a key has, and if so returns its value, which is empty if it has none.
+func (r *Reader) inMemory(key []byte) (value []byte, settled bool) {
+	table := tableOf(key)
+	if own := r.own; own != nil {
+		if own.expected.count > 0 {
+			own.expected.fetch(r.forest)
+		}
+		if found := own.forest.tree(table).root.find(key); found != nil {
+			return found.value(), true
+		} else if own.cleared.around(key) != nil {
+			return nil, true
 		}
 	}
-	return value, settled
+	t := r.forest.tree(table)
+	if found := t.root.find(key); found != nil {
+		return found.value(), true
+	}
+	return nil, t.whole || r.cleared.around(key) != nil || !r.filter.mayHave(hashOf(key))
 }
 
-// older finds what Pebble has. The memtables that have been written back no longer change, and need no lock.
-func (r *Reader) older(key []byte, hash uint64) (value []byte, found bool) {
-	newest := r.layers[len(r.layers)-1].m.below.Load()
-	for m := newest; m != nil; m = m.below.Load() {
-		m.index.prefetch(hash)
-	}
-	for m := newest; m != nil; m = m.below.Load() {
-		if value, settled := m.now().get(key, hash); settled {
-			if m.below.Load() == nil {
-				r.keepCopy(key, hash, value)
-			}
-			return value, len(value) > 0
-		}
-	}
+func (r *Reader) inPebble(key []byte) (value []byte, found bool) {
+	r.rows.demand.seeks[tableOf(key)].Add(1)
 	if r.own != nil && !r.db.sharesLookups {
 		return r.latest(key)
 	}
@@ -230,7 +240,7 @@ func (r *Reader) older(key []byte, hash uint64) (value []byte, found bool) {
 	}
 	value, err := r.stored.ValueAndErr()
 	if r.Fail(err); err == nil {
-		r.keepCopy(key, hash, value)
+		r.keepCopy(key, value)
 	}
 	return value, err == nil
 }
@@ -248,10 +258,13 @@ func (r *Reader) latest(key []byte) (value []byte, found bool) {
 	return r.own.read, err == nil
 }
 
-// keepCopy holds on to a row that memory lacks, or would lose next. What a batch reads it nearly always goes on to change.
-func (r *Reader) keepCopy(key []byte, hash uint64, value []byte) {
-	if r.own == nil && len(value) > 0 && len(value) <= maxCopyBytes {
-		r.rows.note(r.active, func() { r.active.keepCopy(key, hash, value) })
+// maxCopyBytes leaves out rows that cost more to decode than to find, and maxCopiesBytes most of what an audit reads.
+const maxCopyBytes, maxCopiesBytes = 4 << 10, 64 << 10
+
+// keepCopy does nothing in a batch, which nearly always goes on to change what it reads.
+func (r *Reader) keepCopy(key, value []byte) {
+	if r.own == nil && len(value) > 0 && len(key)+len(value) <= maxCopyBytes && len(r.copies) < maxCopiesBytes {
+		r.copies = appendRecord(slices.Grow(r.copies, 2*(recordHeadBytes+len(key)+len(value))), 0, key, value)
 	}
 }
 

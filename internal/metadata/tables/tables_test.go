@@ -284,7 +284,7 @@ func TestClosedTablesRefuseWithoutPanicking(t *testing.T) {
 func TestALargeGroupThatIsErasedGivesItsSpaceBackThoughNothingElseIsWritten(t *testing.T) {
 	t.Parallel()
 	const generationBytes = 64 << 10
-	db := open(t, Options{Dir: t.TempDir(), GenerationBytes: generationBytes})
+	db := open(t, Options{Dir: t.TempDir(), MemoryBytes: generationShare * generationBytes})
 	var pairs []string
 	for i := range 1000 {
 		pairs = append(pairs, fmt.Sprintf("%04d=%s", i, strings.Repeat("x", 1000)))

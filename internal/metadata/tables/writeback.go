@@ -2,11 +2,6 @@ package tables
 
 import (
 	"bytes"
-	"cmp"
-	"context"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,260 +9,174 @@ import (
 )
 
 const (
-	// keptGenerations stay in memory once they are frozen, as long as they are of the usual size.
-	keptGenerations = 5
-	// writeBackFileBytes lets compactions take a generation a part at a time.
+	// writeBackFileBytes lets compactions take a write-back a part at a time.
 	writeBackFileBytes = 8 << 20
 	// A part gets no file of its own for less than this share of a generation, since each file costs a sync.
 	leastPartShare    = 256
 	writeBackCategory = vfs.DiskWriteCategory("write-back")
 )
 
-// writer writes the memtables back. The active ones of all groups are a generation, so each group has memory by how
-// much it uses. When that is full or a flush is asked for, each is frozen between two batches, their changes go in
-// order into new files, and Pebble takes those in one durable step. So a crash leaves every group at some whole batch.
-type writer struct {
-	db              *DB
-	generationBytes int64
-	parts           []string
-	activeBytes     atomic.Int64
-
-	wake  chan struct{}
-	token chan struct{} // held by whoever changes the rows that Pebble has
-	stop  chan struct{} // closed when the tables are
-
-	mu     sync.Mutex
-	next   chan struct{} // closed once the generation that is active now has been written
-	wanted bool          // somebody waits for that
-
-	generation  uint64
-	frozenBytes []int64 // of the generations in memory, oldest first
-}
-
-func newWriter(db *DB, generationBytes int64, parts []string) *writer {
-	return &writer{
-		db: db, generationBytes: generationBytes, parts: parts,
-		wake: make(chan struct{}, 1), token: make(chan struct{}, 1), stop: make(chan struct{}), next: make(chan struct{}),
-	}
-}
-
-func (w *writer) full() bool { return w.activeBytes.Load() >= w.generationBytes }
-
-func (w *writer) grow(bytes int) {
-	if after := w.activeBytes.Add(int64(bytes)); bytes > 0 && after >= w.generationBytes {
-		w.signal()
-	}
-}
-
-func (w *writer) signal() {
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
-}
-
-// want has the active generation written back, and returns what is closed then.
-func (w *writer) want() <-chan struct{} {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.wanted = true
-	w.signal()
-	return w.next
-}
-
-// flush returns once all that was committed before is durable.
-func (w *writer) flush(ctx context.Context) error {
-	select {
-	case <-w.want():
-	case <-w.db.disk.failed:
-	case <-w.stop:
-		return errClosed()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	return w.db.disk.failure()
-}
-
-// awaitRoom holds commits back while writing is a whole generation behind, as on a full disk.
-func (w *writer) awaitRoom() error {
-	for w.activeBytes.Load() >= 2*w.generationBytes {
-		select {
-		case <-time.After(time.Millisecond):
-		case <-w.db.disk.failed:
-			return w.db.disk.failure()
-		case <-w.stop:
-			return errClosed()
-		}
-	}
-	return nil
-}
-
-// alone runs a step while nothing else changes the rows that Pebble has.
-func (w *writer) alone(step func() error) error {
-	select {
-	case w.token <- struct{}{}:
-	case <-w.db.disk.failed:
-		return w.db.disk.failure()
-	case <-w.stop:
-		return errClosed()
-	}
-	defer func() { <-w.token }()
-	if err := w.db.disk.failure(); err != nil {
-		return err
-	}
-	err := step() // It may seem to succeed on tables that have failed.
-	return cmp.Or(w.db.disk.failure(), err)
-}
-
-func (w *writer) run() {
-	for {
-		select {
-		case <-w.wake:
-		case <-w.stop:
-			return
-		}
-		w.mu.Lock()
-		written, due := w.next, w.wanted || w.full()
-		if due {
-			w.next, w.wanted = make(chan struct{}), false
-		}
-		w.mu.Unlock()
-		if !due {
-			continue
-		}
-		if !w.writeBack(w.freeze()) {
-			return
-		}
-		close(written)
-	}
-}
-
-// freeze ends a generation, makes room for the next, and returns the groups in the order of their keys.
-func (w *writer) freeze() (groups []*group) {
-	var frozenBytes int64
-	for _, g := range w.db.groups.Range {
-		groups = append(groups, g.(*group))
-		frozenBytes += int64(g.(*group).freeze(w.generation))
-	}
-	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
-	if frozenBytes == 0 {
-		return nil
-	}
-	w.generation++
-	w.frozenBytes = append(w.frozenBytes, frozenBytes)
-	for len(w.frozenBytes) > keptGenerations || len(w.frozenBytes) > 1 && sum(w.frozenBytes) > w.generationBytes*(4*keptGenerations+1)/4 {
-		w.frozenBytes = w.frozenBytes[1:]
-	}
-	for _, g := range groups {
-		g.evict(w.generation - uint64(len(w.frozenBytes)))
-	}
-	// Only now is there room. Any sooner, commits could fill it while the oldest generations were still in memory.
-	w.activeBytes.Add(-frozenBytes)
-	return groups
-}
-
-func sum(numbers []int64) (total int64) {
-	for _, n := range numbers {
-		total += n
-	}
-	return total
-}
-
-// writeBack keeps trying, and reports false if the tables fail or close first. Between two tries, a group whose
-// damaged file is in the way can be erased.
-func (w *writer) writeBack(groups []*group) bool {
-	for d := w.db.disk; len(groups) > 0; time.Sleep(retryPause) {
-		w.awaitCompactions()
-		err := w.alone(func() error { return w.write(groups) })
-		if err == nil {
-			break
-		}
-		if d.closing.Load() || d.failure() != nil {
-			return false
-		}
-		d.backgroundError(err)
-	}
-	w.db.disk.layBallast()
-	return true
-}
-
-// awaitCompactions keeps level 0 shallow. Pebble's own limit holds back only the writes that go through its memtable.
-func (w *writer) awaitCompactions() {
-	for d := w.db.disk; !d.closing.Load() && d.failure() == nil; time.Sleep(retryPause) {
-		depth := w.db.pebble.Metrics().Levels[0].Sublevels
-		if d.behind.Store(depth >= maxSublevels/4); depth < maxSublevels {
-			return
-		}
-	}
-}
-
-func (w *writer) write(groups []*group) error {
+// save writes back the records that last changed up to a generation, and adds all later changes to the redo log.
+//
+// Commits go on beside it, and may overwrite such a record before its turn has come. That is why the rows go first: the
+// generation ends only afterwards, so the log has whatever took that record's place.
+func (w *writer) save(upTo generation) error {
 	files := &newFiles{db: w.db, folder: writeBackFolder, category: writeBackCategory}
 	defer files.close()
-	for _, g := range groups {
-		if frozen, current, next := g.unwritten(); frozen != nil {
-			if err := w.writeGroup(files, g, frozen, current, next); err != nil {
-				return err
-			}
-		}
+	var rewritten []*group
+	if upTo > w.written {
+		rewritten = w.db.allGroups()
 	}
-	if err := files.end(); err != nil {
-		return err
-	}
-	if len(files.paths) > 0 {
-		if err := w.db.pebble.Ingest(context.Background(), files.paths); err != nil {
+	for _, g := range rewritten {
+		if err := w.writeBack(files, g, upTo); err != nil {
 			return err
 		}
 	}
-	w.db.writes.Add(files.writes)
+	_ = files.end() // It sticks.
+	rows, ended := files.writes, w.endGeneration()
+	groups, redoBytes := w.db.allGroups(), 0
 	for _, g := range groups {
-		g.markWritten()
+		redoBytes += g.writeRedo(files, upTo, ended)
+	}
+	retired := 0
+	for retired < len(w.flushes) && w.flushes[retired].upTo <= upTo {
+		retired++
+	}
+	var excised pebble.KeyRange
+	if retired > 0 {
+		excised = redoUpTo(upTo)
+	}
+	if err := files.ingest(excised); err != nil {
+		return err
+	}
+	w.db.writes.Add(rows)
+	if w.written, w.flushes, w.lastFlush = upTo, w.flushes[retired:], time.Now(); redoBytes > 0 {
+		w.logged(ended, redoBytes)
+	}
+	for _, g := range groups {
+		g.markSaved(ended)
+	}
+	for _, g := range rewritten {
+		g.markWritten(upTo)
 	}
 	return nil
 }
 
-// writeGroup leaves out the deletion of a row that Pebble never had. In one file a range deletion hides only what lies
-// below, as a cleared span does, so no file ends within one.
-func (w *writer) writeGroup(files *newFiles, g *group, m *memtable, current, next *filter) error {
-	id, ahead, parts := g.id, m.cleared, w.parts
-	endPart := func() { files.endBeyond(uint64(w.generationBytes / leastPartShare)) }
-	reach := func(key []byte) {
-		for ; len(parts) > 0 && parts[0] <= string(key); parts = parts[1:] {
-			endPart()
-		}
+// writeRedo writes the chunks that are later than one generation, and no later than another.
+func (g *group) writeRedo(files *newFiles, after, upTo generation) (redoBytes int) {
+	g.mu.Lock()
+	chunks := g.redo.upTo(upTo)[len(g.redo.upTo(after)):]
+	if len(chunks) > 0 {
+		g.redo.saved = upTo
 	}
-	endPart()
-	var clearedTo []byte
-	added := additions{to: [...]*filter{current, next}}
-	defer added.flush()
-	for key, value := range m.inOrder(&g.mu) {
-		for ; len(ahead) > 0 && bytes.Compare(ahead[0].lower, key) <= 0; ahead = ahead[1:] {
-			clearedTo = ahead[0].upper
-			reach(ahead[0].lower)
-			files.deleteRange(id, ahead[0])
-		}
-		cleared, hash := bytes.Compare(key, clearedTo) < 0, hashOf(key)
-		if !cleared {
-			reach(key)
-		}
-		if len(value) > 0 {
-			added.add(hash)
-			files.set(id, key, value)
-		} else if !cleared && current.mayHave(hash) {
-			files.delete(id, key)
-		}
-		if !cleared {
-			files.endBeyond(writeBackFileBytes)
-		}
-		if w.db.disk.closing.Load() {
-			return errClosed()
-		}
+	g.mu.Unlock()
+	for i, c := range chunks {
+		files.setChunk(redoKey(upTo, g.id, i), c.data)
+		redoBytes += len(c.data)
 	}
-	for _, s := range ahead {
-		reach(s.lower)
-		files.deleteRange(id, s)
+	return redoBytes
+}
+
+func (g *group) markSaved(upTo generation) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.db.writer.grow(-g.redo.dropUpTo(upTo))
+}
+
+// writeBack writes all of a group's cleared spans, and the records that are due.
+func (w *writer) writeBack(files *newFiles, g *group, upTo generation) error {
+	g.mu.Lock()
+	out := sortedChanges{
+		files: files, group: g.id, parts: w.parts, leastPartBytes: uint64(w.generationBytes / leastPartShare),
+		ahead: g.cleared, added: additions{to: [...]*filter{g.filter, g.nextFilter}},
+	}
+	g.writing, g.clearedSince = max(g.writing, upTo), nil
+	g.rewrites++
+	g.mu.Unlock()
+
+	files.endBeyond(out.leastPartBytes)
+	var due []byte
+	unwritten := func(n *node) bool { return n.newest > w.written }
+	for _, table := range g.tables(unwritten) {
+		g.visitLeaves(table, unwritten, func(_ *editor, _ *tree, leaf *node, from int) {
+			for i := from; i < leaf.len(); i++ {
+				if r := leaf.record(i); w.written < r.stamp().changed() && r.stamp().changed() <= upTo {
+					due = append(due, r[:r.sizeBytes()]...)
+				}
+			}
+		}, func() bool {
+			for r := range eachRecord(due) {
+				out.write(r.key(), r.value())
+			}
+			due = due[:0]
+			return files.err == nil && !w.db.disk.closing.Load()
+		})
+	}
+	out.clearUpTo([]byte{endOfKeys})
+	if out.added.flush(); w.db.disk.closing.Load() {
+		return errClosed()
 	}
 	return files.err
+}
+
+// markWritten follows a write-back's arrival in Pebble, whose rows no longer need hiding.
+func (g *group) markWritten(upTo generation) {
+	g.mu.Lock()
+	g.cleared = g.clearedSince
+	g.rewrites++
+	g.mu.Unlock()
+	hasDeletions := func(n *node) bool { return n.deletions > 0 }
+	for _, table := range g.tables(hasDeletions) {
+		g.visitLeaves(table, hasDeletions, func(e *editor, t *tree, leaf *node, _ int) {
+			t.prune(e.sharing, leaf, func(r record) bool { return !r.isRow() && r.stamp().changed() <= upTo })
+		}, func() bool { return true })
+	}
+}
+
+// sortedChanges writes one group's records and cleared spans. In one file a range deletion hides only what lies below,
+// as a cleared span does, so no file ends within one.
+type sortedChanges struct {
+	files          *newFiles
+	group          uint64
+	parts          []string
+	leastPartBytes uint64
+	// ahead are the spans that have yet to be written. The last that was ends at clearedTo.
+	ahead     spans
+	clearedTo []byte
+	added     additions
+}
+
+func (s *sortedChanges) write(key, value []byte) {
+	s.clearUpTo(key)
+	cleared := bytes.Compare(key, s.clearedTo) < 0
+	if !cleared {
+		s.reach(key)
+	}
+	if len(value) > 0 {
+		s.added.add(hashOf(key))
+		s.files.set(s.group, key, value)
+	} else if !cleared {
+		s.files.delete(s.group, key)
+	}
+	if !cleared {
+		s.files.endBeyond(writeBackFileBytes)
+	}
+}
+
+// clearUpTo writes the spans that begin at or before a key.
+func (s *sortedChanges) clearUpTo(key []byte) {
+	for ; len(s.ahead) > 0 && bytes.Compare(s.ahead[0].lower, key) <= 0; s.ahead = s.ahead[1:] {
+		s.clearedTo = s.ahead[0].upper
+		s.reach(s.ahead[0].lower)
+		s.files.deleteRange(s.group, s.ahead[0])
+	}
+}
+
+// reach ends the file if a key begins another part.
+func (s *sortedChanges) reach(key []byte) {
+	for ; len(s.parts) > 0 && s.parts[0] <= string(key); s.parts = s.parts[1:] {
+		s.files.endBeyond(s.leastPartBytes)
+	}
 }
 
 func groupRange(id uint64) pebble.KeyRange {

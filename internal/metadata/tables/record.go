@@ -1,0 +1,71 @@
+package tables
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+)
+
+const (
+	recordHeadBytes = 10
+	maxKeyBytes     = math.MaxUint16
+)
+
+// generation is the tables' clock. Each flush ends one.
+type generation uint32
+
+// stamp has the generation in which a record was made, and two flags.
+type stamp uint32
+
+const (
+	// stored says that Pebble may have had a row of that key when the record was made.
+	stored stamp = 1 << iota
+	// copied says that the record is no change, but a copy of Pebble's row.
+	copied
+	flagBits = iota
+)
+
+func (g generation) stamp() stamp      { return stamp(g) << flagBits }
+func (s stamp) generation() generation { return generation(s >> flagBits) }
+
+// changed returns the generation of a change, and 0 for a copy.
+func (s stamp) changed() generation {
+	if s&copied != 0 {
+		return 0
+	}
+	return s.generation()
+}
+
+// record is a stamp, the sizes of a key and a value, and their bytes. Other records may follow it in the slice.
+// One without a value is a deletion.
+type record []byte
+
+func appendRecord(to []byte, s stamp, key, value []byte) []byte {
+	to = binary.LittleEndian.AppendUint64(to, uint64(s)|uint64(len(value))<<32)
+	return append(append(binary.LittleEndian.AppendUint16(to, uint16(len(key))), key...), value...)
+}
+
+func (r record) stamp() stamp    { return stamp(binary.LittleEndian.Uint32(r)) }
+func (r record) valueBytes() int { return int(binary.LittleEndian.Uint32(r[4:])) }
+func (r record) keyEnd() int     { return recordHeadBytes + int(binary.LittleEndian.Uint16(r[8:])) }
+func (r record) sizeBytes() int  { return r.keyEnd() + r.valueBytes() }
+func (r record) isRow() bool     { return r.valueBytes() > 0 }
+
+func (r record) key() []byte {
+	end := r.keyEnd()
+	return r[recordHeadBytes:end:end]
+}
+
+func (r record) value() []byte {
+	end := r.sizeBytes()
+	return r[r.keyEnd():end:end]
+}
+
+// eachRecord yields records that lie end to end.
+func eachRecord(records []byte) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		for r := record(records); len(r) > 0 && yield(r); {
+			r = r[r.sizeBytes():]
+		}
+	}
+}

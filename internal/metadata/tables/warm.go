@@ -1,0 +1,170 @@
+package tables
+
+import (
+	"bytes"
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A seek in Pebble costs about as much as reading the keys of rowsPerSeek rows in order, or as loading loadBytesPerSeek.
+	rowsPerSeek, loadBytesPerSeek = 128, 4 << 10
+	// A group is looked at after leastSeeks, and then after twice as many each time, up to mostSeeks.
+	leastSeeks, mostSeeks = 64, 8192
+	// A table of under tinyTableBytes is not worth a second thought.
+	tinyTableBytes = 32 << 10
+)
+
+// demand is what readers have asked of a group. It decides what memory keeps.
+type demand struct {
+	// seeks have reached Pebble in each table since it was last loaded, and misses are the lookups that found nothing there.
+	seeks  [tableCount]atomic.Uint32
+	misses atomic.Int64
+	// unheeded counts the seeks since the group was last looked at, of which it takes patience.
+	unheeded, patience atomic.Int64
+	// scanned has a bit for each table that a cursor has kept to since the last eviction.
+	scanned [tableCount / 64]atomic.Uint64
+}
+
+func (d *demand) wasScanned(table int) bool { return d.scanned[table/64].Load()>>(table%64)&1 != 0 }
+
+func (d *demand) noteScan(table int) {
+	if !d.wasScanned(table) {
+		d.scanned[table/64].Or(1 << (table % 64))
+	}
+}
+
+// sought counts a reader's seeks in Pebble, and now and then looks for what would spare them.
+func (g *group) sought(seeks, misses int64) {
+	db, d := g.db, &g.demand
+	d.misses.Add(misses)
+	patience := max(d.patience.Load(), leastSeeks)
+	if d.unheeded.Add(seeks) < patience || !db.warming.CompareAndSwap(false, true) {
+		return
+	}
+	d.unheeded.Store(0)
+	d.patience.Store(min(2*patience, mostSeeks))
+	db.users.Go(func() { // The caller is one, so the tables are still open.
+		defer db.warming.Store(false)
+		err := g.loadTables()
+		if err == nil {
+			err = g.renewFilter()
+		}
+		if err != nil {
+			// Pebble has reported any damage, and readers go on asking it.
+			db.disk.log.Debug("rows were not loaded", "group", g.id, "error", err)
+		}
+	})
+}
+
+func (g *group) newIter(within span) (*pebble.Iterator, error) {
+	return g.db.pebble.NewIter(&pebble.IterOptions{LowerBound: appendKey(nil, g.id, within.lower), UpperBound: appendKey(nil, g.id, within.upper)})
+}
+
+func (g *group) diskBytes(within span) (int64, error) {
+	size, err := g.db.pebble.EstimateDiskUsage(appendKey(nil, g.id, within.lower), appendKey(nil, g.id, within.upper))
+	return int64(size), err
+}
+
+// loadTables makes those whole that fit in memory, once their seeks have cost as much as that does.
+func (g *group) loadTables() error {
+	var partial []int
+	if err := g.db.writer.alone(func() (err error) {
+		partial, err = g.findPartial()
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, table := range partial {
+		size, err := g.diskBytes(tableSpan(table))
+		seeks := &g.demand.seeks[table]
+		if err == nil && size <= tinyTableBytes+int64(seeks.Load())*loadBytesPerSeek && g.db.memory.hasRoomFor(size, g.demand.wasScanned(table)) {
+			seeks.Store(0)
+			err = g.load(table)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findPartial returns the tables that are not whole, after it has marked those of which Pebble has no row. It needs the token.
+func (g *group) findPartial() (partial []int, err error) {
+	iter, err := g.newIter(allKeys())
+	if err != nil {
+		return nil, err
+	}
+	var inPebble [tableCount]bool
+	for valid := iter.First(); valid; {
+		table := tableOf(iter.Key()[prefixBytes:])
+		inPebble[table], valid = true, iter.SeekGE(appendKey(nil, g.id, tableSpan(table).upper))
+	}
+	if err := iter.Close(); err != nil {
+		return nil, err
+	}
+	e := g.edit()
+	defer e.done()
+	for table, has := range inPebble {
+		if has && !e.forest.plant(table).whole {
+			partial = append(partial, table)
+		}
+	}
+	for table, has := range inPebble {
+		if !has {
+			e.forest.setWhole(e.forest.tree(table), true)
+		}
+	}
+	return partial, nil
+}
+
+// load copies a table's rows from Pebble, between flushes. It gives up if memory drops any meanwhile.
+func (g *group) load(table int) error {
+	g.mu.Lock()
+	g.loading = true
+	g.mu.Unlock()
+	for rest := new(tableSpan(table)); rest != nil; g.db.disk.giveWay() {
+		if err := g.db.writer.alone(func() (err error) {
+			rest, err = g.loadSome(table, *rest)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadSome returns what is left to load, or nil. It needs the token.
+func (g *group) loadSome(table int, within span) (rest *span, err error) {
+	iter, err := g.newIter(within)
+	if err != nil {
+		return nil, err
+	}
+	var records []byte
+	for valid := iter.First(); valid && err == nil; valid = iter.Next() {
+		key := iter.Key()[prefixBytes:]
+		if len(records) >= maxCopiesBytes {
+			rest = &span{bytes.Clone(key), within.upper}
+			break
+		}
+		var value []byte
+		if value, err = iter.ValueAndErr(); err == nil && (len(value) == 0 || len(key) > maxKeyBytes) {
+			err = errors.New("a row is malformed") // Memory would take it for a deletion, where a reader should fail.
+		}
+		records = appendRecord(records, 0, key, value)
+	}
+	if err = errors.Join(err, iter.Close()); err != nil {
+		return nil, err
+	}
+	e := g.edit()
+	defer e.done()
+	if !g.loading {
+		return nil, nil
+	}
+	if e.keepCopies(records); rest == nil {
+		e.forest.setWhole(e.forest.plant(table), true)
+	}
+	return rest, nil
+}

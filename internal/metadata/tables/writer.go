@@ -1,0 +1,219 @@
+package tables
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// youth is for how long a change stays out of Pebble's sorted files, if the redo log has room. A row that is overwritten
+// or deleted by then never costs a compaction anything. Those that are older are written back together, after twice as long.
+const youth = 30 * time.Second
+
+// writer is the one goroutine that flushes. A flush ends the generation and adds its changes to the redo log. Now and then it
+// also writes back the rows that have not changed since the oldest generations, and drops those from the log.
+// Pebble takes all of that in one durable step, so a crash leaves every group at some whole batch.
+type writer struct {
+	db    *DB
+	parts []string
+	// A flush is due when unsavedBytes reach generationBytes.
+	generationBytes, maxRedoBytes int64
+	unsavedBytes                  atomic.Int64
+	// generation is read with a group's lock, once for a batch. So who ends it and then takes that lock sees all of its batches.
+	generation atomic.Uint32
+
+	wake  chan struct{}
+	token chan struct{} // held by whoever changes what Pebble has
+	stop  chan struct{} // closed when the tables are
+
+	mu     sync.Mutex
+	next   chan struct{} // closed once what is committed now is durable
+	wanted bool          // somebody waits for that
+	// wantsAll has the next flush write back every change.
+	wantsAll atomic.Bool
+
+	// The token guards these. Pebble's rows have the changes up to written, and the redo log has the later flushes.
+	written   generation
+	flushes   []flushed
+	lastFlush time.Time
+}
+
+// flushed is a part of the redo log.
+type flushed struct {
+	upTo  generation
+	bytes int64
+	at    time.Time
+}
+
+func newWriter(db *DB, memoryBytes int64, parts []string) *writer {
+	return &writer{
+		db: db, parts: parts, generationBytes: min(memoryBytes/generationShare, maxGenerationBytes), maxRedoBytes: min(memoryBytes/redoShare, maxRedoBytes),
+		wake: make(chan struct{}, 1), token: make(chan struct{}, 1), stop: make(chan struct{}), next: make(chan struct{}), lastFlush: time.Now(),
+	}
+}
+
+func (w *writer) now() generation { return generation(w.generation.Load()) }
+
+func (w *writer) endGeneration() (ended generation) { return generation(w.generation.Add(1) - 1) }
+
+// logged notes more bytes of the redo log.
+func (w *writer) logged(upTo generation, bytes int) {
+	if n := len(w.flushes); n == 0 || w.flushes[n-1].upTo != upTo {
+		w.flushes = append(w.flushes, flushed{upTo: upTo, at: time.Now()})
+	}
+	w.flushes[len(w.flushes)-1].bytes += int64(bytes)
+}
+
+func (w *writer) full() bool { return w.unsavedBytes.Load() >= w.generationBytes }
+
+func (w *writer) grow(bytes int) {
+	if bytes != 0 && w.unsavedBytes.Add(int64(bytes)) >= w.generationBytes {
+		w.signal()
+	}
+}
+
+func (w *writer) signal() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+// want asks for a flush, and returns what is closed after it.
+func (w *writer) want() <-chan struct{} {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.wanted = true
+	w.signal()
+	return w.next
+}
+
+// flush returns once all that was committed before is durable.
+func (w *writer) flush(ctx context.Context) error {
+	select {
+	case <-w.want():
+	case <-w.db.disk.failed:
+	case <-w.stop:
+		return errClosed()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return w.db.disk.failure()
+}
+
+// awaitRoom holds commits back while flushing is far behind, as on a full disk.
+func (w *writer) awaitRoom() error {
+	for w.unsavedBytes.Load() >= maxUnsavedGenerations*w.generationBytes {
+		select {
+		case <-time.After(time.Millisecond):
+		case <-w.db.disk.failed:
+			return w.db.disk.failure()
+		case <-w.stop:
+			return errClosed()
+		}
+	}
+	return nil
+}
+
+// alone runs a step while nothing else changes the rows that Pebble has.
+func (w *writer) alone(step func() error) error {
+	select {
+	case w.token <- struct{}{}:
+	case <-w.db.disk.failed:
+		return w.db.disk.failure()
+	case <-w.stop:
+		return errClosed()
+	}
+	defer func() { <-w.token }()
+	if err := w.db.disk.failure(); err != nil {
+		return err
+	}
+	err := step() // It may seem to succeed on tables that have failed.
+	return cmp.Or(w.db.disk.failure(), err)
+}
+
+func (w *writer) run() {
+	// A node that has fallen quiet empties its redo log, to start sooner and to give the space back.
+	quiet := time.NewTimer(2 * youth)
+	defer quiet.Stop()
+	for {
+		select {
+		case <-w.wake:
+		case <-quiet.C:
+			w.want()
+		case <-w.stop:
+			return
+		}
+		if w.db.memory.exceeded() {
+			w.evict()
+		}
+		w.mu.Lock()
+		done, due := w.next, w.wanted || w.full()
+		if due {
+			w.next, w.wanted = make(chan struct{}), false
+		}
+		w.mu.Unlock()
+		if !due {
+			continue
+		}
+		if w.unsavedBytes.Load() > 0 {
+			quiet.Reset(3 * youth)
+		}
+		if !w.keepSaving() {
+			return
+		}
+		close(done)
+	}
+}
+
+// keepSaving reports false if the tables fail or close before it succeeds. Between two tries, a group whose damaged file
+// is in the way can be erased.
+func (w *writer) keepSaving() bool {
+	all := w.wantsAll.Swap(false)
+	for d := w.db.disk; ; time.Sleep(retryPause) {
+		w.awaitCompactions()
+		err := w.alone(func() error { return w.save(w.dueForWriteBack(all)) })
+		if err == nil {
+			d.layBallast()
+			return true
+		}
+		if d.closing.Load() || d.failure() != nil {
+			return false
+		}
+		d.backgroundError(err)
+	}
+}
+
+// dueForWriteBack returns the last generation whose changes Pebble's rows should have after this flush.
+func (w *writer) dueForWriteBack(all bool) generation {
+	redoBytes := w.unsavedBytes.Load()
+	for _, f := range w.flushes {
+		redoBytes += f.bytes
+	}
+	// The log would save nothing on changes that are few, or old already.
+	if all || redoBytes < w.generationBytes/leastRedoShare || time.Since(w.lastFlush) >= 2*youth || w.db.disk.full() {
+		return w.endGeneration()
+	}
+	upTo := w.written
+	if len(w.flushes) == 0 || redoBytes <= w.maxRedoBytes && time.Since(w.flushes[0].at) < 2*youth {
+		return upTo
+	}
+	for _, f := range w.flushes {
+		if redoBytes > w.maxRedoBytes*2/3 || time.Since(f.at) >= youth {
+			upTo, redoBytes = f.upTo, redoBytes-f.bytes
+		}
+	}
+	return upTo
+}
+
+// awaitCompactions keeps level 0 shallow. Pebble's own limit holds back only the writes that go through its memtable.
+func (w *writer) awaitCompactions() {
+	for d := w.db.disk; !d.closing.Load() && d.failure() == nil; time.Sleep(retryPause) {
+		depth := w.db.pebble.Metrics().Levels[0].Sublevels
+		if d.behind.Store(depth >= maxSublevels/4); depth < maxSublevels {
+			return
+		}
+	}
+}
