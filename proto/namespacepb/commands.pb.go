@@ -3793,7 +3793,11 @@ type References struct {
 	// The fallbacks that have blocks of the pack that was asked about.
 	Fallbacks []*blockpb.Pack `protobuf:"bytes,485,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	// The last entry that had made the transaction, or written a file there. It is 0 if there is none of that name.
-	Written       uint64 `protobuf:"varint,520,opt,name=written,proto3" json:"written,omitempty"`
+	Written uint64 `protobuf:"varint,520,opt,name=written,proto3" json:"written,omitempty"`
+	// The newest version, in the rows that these come from.
+	Head uint64 `protobuf:"varint,10,opt,name=head,proto3" json:"head,omitempty"`
+	// If the packs are few: for each, where the first of its blocks that are named begins, and where the last ends.
+	Ranges        []uint32 `protobuf:"varint,11,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3910,6 +3914,20 @@ func (x *References) GetWritten() uint64 {
 		return x.Written
 	}
 	return 0
+}
+
+func (x *References) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *References) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
 }
 
 type ListTransactions struct {
@@ -6135,7 +6153,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"OF_INTENTS\x10\x02\x12\x11\n" +
 	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06OF_ALL\x10\x04\"\xa4\x03\n" +
+	"\x06OF_ALL\x10\x04\"\xd0\x03\n" +
 	"\n" +
 	"References\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
@@ -6153,7 +6171,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"unresolved\x18\xd9\x02 \x01(\bR\n" +
 	"unresolved\x120\n" +
 	"\tfallbacks\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\tfallbacks\x12\x19\n" +
-	"\awritten\x18\x88\x04 \x01(\x04R\awritten\".\n" +
+	"\awritten\x18\x88\x04 \x01(\x04R\awritten\x12\x12\n" +
+	"\x04head\x18\n" +
+	" \x01(\x04R\x04head\x12\x16\n" +
+	"\x06ranges\x18\v \x03(\rR\x06ranges\".\n" +
 	"\x10ListTransactions\x12\x1a\n" +
 	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
 	"\x05Judge\x12\x14\n" +

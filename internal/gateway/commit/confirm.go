@@ -98,10 +98,14 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 	if len(reusing) == 0 || spills {
 		return unread, nil
 	}
-	if err := p.noteMoment(reusing); err != nil {
+	if err := p.noteWrites(reusing); err != nil {
 		return false, err
 	}
-	many, err := p.confirm(r, &pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing}, p.to.Transaction != "")
+	asked := &pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing}
+	head, many, err := p.confirmFew(asked)
+	if p.noteHead(reusing, head); err == nil && many && p.to.Transaction != "" {
+		many, err = false, p.confirmMany(r, asked, asked)
+	}
 	return unread || many, err
 }
 
@@ -112,14 +116,23 @@ func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unrea
 
 // confirmAs lets any reading that was begun under the same name serve.
 func (p *Publish) confirmAs(r *request, name, asked *pb.ListReferences, now bool) (unread bool, err error) {
-	switch p.unconfirmed, unread, err = p.pl.asker.Few(p.ctx, p.ns, asked); {
-	case err != nil:
-	case unread && now:
-		unread, err = false, p.awaitReading(r, name, asked)
-	case !unread:
+	if _, unread, err = p.confirmFew(asked); err == nil && unread && now {
+		return false, p.confirmMany(r, name, asked)
+	}
+	return unread, err
+}
+
+// confirmFew confirms nothing if the references are many. It also returns the newest version of the moment when they were looked up.
+func (p *Publish) confirmFew(asked *pb.ListReferences) (head uint64, many bool, err error) {
+	var page *pb.References
+	if page, p.unconfirmed, many, err = p.pl.asker.Few(p.ctx, p.ns, asked); err == nil && !many {
 		p.grounds.add(asked)
 	}
-	return unread, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
+	return page.GetHead(), many, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
+}
+
+func (p *Publish) confirmMany(r *request, name, asked *pb.ListReferences) error {
+	return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, p.awaitReading(r, name, asked))
 }
 
 // confirmTransaction asks about all that a transaction's commit would publish, however long ago it was staged, or leaves that to the log.
@@ -135,12 +148,12 @@ func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTrans
 	var on grounds
 	for _, of := range parts {
 		asked := &pb.ListReferences{Of: of, Transaction: commit.Transaction, Request: r.id}
-		var written uint64
-		if written, commit.Unconfirmed, commit.Unread, err = r.pl.asker.FewAsOf(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
+		var page *pb.References
+		if page, commit.Unconfirmed, commit.Unread, err = r.pl.asker.Few(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
 			return r.pl.namespaces.CheckSuccessor(ctx, r.ns, err)
 		}
 		if of == pb.ListReferences_OF_TRANSACTION {
-			commit.AskedWritten = &written
+			commit.AskedWritten = new(page.Written)
 		}
 		on.add(asked)
 	}
@@ -177,7 +190,7 @@ func (pl *Pipeline) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, o
 	return &route.Evidence{Heard: on.heard, Holds: func(ctx context.Context) bool {
 		for _, asked := range on.references {
 			// If they have become many, other commits have just had the stores read the rest.
-			unconfirmed, many, err := pl.asker.Few(ctx, ns, asked)
+			_, unconfirmed, many, err := pl.asker.Few(ctx, ns, asked)
 			if many && err == nil {
 				unconfirmed, err = pl.asker.Awaiting().Present(ctx, ns, asked)
 			}

@@ -48,24 +48,20 @@ func (p *Publish) followsHead(c *pb.Change) bool {
 	return namespace.MayMove(c) || p.to.Transaction == "" && namespace.CopiesInPlace(c)
 }
 
-// noteMoment comes before the question about some changes.
-func (p *Publish) noteMoment(changes []*pb.Change) error {
-	restores := slices.ContainsFunc(changes, isRestore)
+// noteHead takes the version at which the sources of some changes were looked up, for the question about them.
+func (p *Publish) noteHead(changes []*pb.Change, head uint64) {
 	moves := p.to.Transaction != "" && slices.ContainsFunc(changes, namespace.MayMove)
-	follows := restores && p.to.Transaction == "" || moves || slices.ContainsFunc(changes, slides)
-	copies := slices.ContainsFunc(changes, p.followsHead)
-	if follows || copies {
-		head, err := p.readHead()
-		if err != nil {
-			return err
-		}
-		if follows {
-			p.asked.head = &head
-		}
-		if copies {
-			p.asked.copiesHead = &head
-		}
+	if p.to.Transaction == "" && slices.ContainsFunc(changes, isRestore) || moves || slices.ContainsFunc(changes, slides) {
+		p.asked.head = &head
 	}
+	if slices.ContainsFunc(changes, p.followsHead) {
+		p.asked.copiesHead = &head
+	}
+}
+
+// noteWrites comes before the question about some changes, and notes what their transaction holds.
+func (p *Publish) noteWrites(changes []*pb.Change) error {
+	restores := slices.ContainsFunc(changes, isRestore)
 	own := names.IsName(p.to.Transaction) && slices.ContainsFunc(changes, namespace.CopiesInPlace)
 	if !restores && !own || p.to.Transaction == "" {
 		return nil

@@ -16,6 +16,9 @@ import (
 // maxPagePacks keeps a page of references to about a megabyte, and to one question for each store.
 const maxPagePacks = 1024
 
+// maxRangedPacks is as many as the copies of a small commit name.
+const maxRangedPacks = 16
+
 // referencePage is a page of references in the making.
 type referencePage struct {
 	query
@@ -32,6 +35,7 @@ func (q query) listReferences(asked *pb.ListReferences) *pb.References {
 		return q.allPacks(asked.FromPack)
 	}
 	page := q.packsOfFiles(asked)
+	page.Head = q.header.Head
 	if asked.GetFallbacksOf() != nil {
 		page.Fallbacks = fallbacksOf(q.rows, asked.FallbacksOf)
 	}
@@ -234,8 +238,24 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 			name, _, _ := strings.Cut(path, "\x00") // See addVersions.
 			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, name)
 		}
+		if row != nil {
+			p.addRange(row.Pack, row.Offset, row.Offset+row.Size)
+		}
 	}
 	return false
+}
+
+// addRange takes a block into the range of its pack, which the page has.
+func (p *referencePage) addRange(id *blockpb.PackId, start, end uint32) {
+	if len(p.Packs) > maxRangedPacks {
+		p.Ranges = nil
+		return
+	}
+	if i := 2 * slices.IndexFunc(p.Packs, func(pack *blockpb.Pack) bool { return samePack(pack.GetId(), id) }); i == len(p.Ranges) {
+		p.Ranges = append(p.Ranges, start, end)
+	} else if i >= 0 {
+		p.Ranges[i], p.Ranges[i+1] = min(p.Ranges[i], start), max(p.Ranges[i+1], end)
+	}
 }
 
 // hasRoom ends the page before a block if it is full. A page always gets past the file or the block that it begins at.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -13,6 +14,18 @@ import (
 // the store first reads those parts of the shards and checks their sums.
 func (c *Client) Unsound(ctx context.Context, on transport.Peer, names []byte, spans []*storepb.Span) ([]byte, error) {
 	return c.askLacks(ctx, on, &storepb.Lacks{Format: wireFormat, Names: names, Sound: true, Spans: spans})
+}
+
+// StartUnsound is Unsound for a caller that does not wait. done is called once, and must not block.
+func (c *Client) StartUnsound(on transport.Peer, names []byte, spans []*storepb.Span, timeout time.Duration, done func([]byte, error)) {
+	asked := &storepb.Lacks{Format: wireFormat, Names: names, Sound: true, Spans: spans}
+	c.net.Go(on, transport.Calls, kindLacks, asked, timeout, func(response []byte, err error) {
+		var answer storepb.Lacking
+		if err == nil {
+			err = parseAnswer(response, &answer)
+		}
+		done(answer.Names, err)
+	})
 }
 
 func takeSpan(asked *storepb.Lacks) (span *storepb.Span) {

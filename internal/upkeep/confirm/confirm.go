@@ -45,22 +45,17 @@ func (a Asker) Awaiting() Asker {
 }
 
 // Few has the stores read all of some references, unless they are too many to wait for. Then it confirms nothing.
-func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, many bool, err error) {
-	_, unconfirmed, many, err = a.FewAsOf(ctx, ns, asked)
-	return unconfirmed, many, err
-}
-
-// FewAsOf is Few, and also returns the last entry that had given the references' transaction a file.
-func (a Asker) FewAsOf(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (written uint64, unconfirmed *errs.Error, many bool, err error) {
-	w := &walk{Asker: a, ns: ns, choose: func(page *pb.References) int {
+// It also returns the page that the stores were asked about, which says how new that was.
+func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (page *pb.References, unconfirmed *errs.Error, many bool, err error) {
+	w := &walk{Asker: a, ns: ns, byRanges: true, choose: func(page *pb.References) int {
 		n, bytes := firstFew(page.Packs)
 		if many = page.More || len(page.Jobs) > 0 || n < len(page.Packs); many {
 			page.Packs = nil
 		}
 		return bytes
 	}}
-	page, unconfirmed, err := w.page(ctx, asked)
-	return page.GetWritten(), unconfirmed, many, err
+	page, unconfirmed, err = w.page(ctx, asked)
+	return page, unconfirmed, many, err
 }
 
 // Present asks whether the stores have some references, however many, and has them read the first few.
@@ -110,6 +105,8 @@ type walk struct {
 	// pages counts those that have been confirmed.
 	pages     uint64
 	mayAskAll bool
+	// byRanges lets a reading of the named blocks alone confirm a page, since nothing is remembered of their packs.
+	byRanges bool
 	// read, unless nil, has packs that need no second question. A million small files lie in few, and each page names those again.
 	read map[packKey]bool
 }
@@ -158,6 +155,9 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		}
 		w.dropRead(page)
 		readBytes := w.choose(page)
+		if w.byRanges && w.Packs.RangesRead(w.ns.Id, page.Packs, page.Ranges) {
+			return page, nil, nil
+		}
 		confirm := w.Packs.ConfirmReadable
 		if w.patient || w.awaits || w.read != nil {
 			confirm = w.Packs.AwaitReadable // No client's request lasts as long as these do.

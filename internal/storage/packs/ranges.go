@@ -1,0 +1,79 @@
+package packs
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/storepb"
+)
+
+// rangeQuestion is what one store is to read.
+type rangeQuestion struct {
+	store transport.Peer
+	names []byte
+	spans []*storepb.Span
+}
+
+// RangesRead has a few small ranges read by just the stores that a download would ask, and reports whether all were sound. Each pack has
+// a start and an end among the ranges. False proves nothing, since other shards may make up for those: it calls for ConfirmReadable.
+func (p *Packs) RangesRead(namespace uint64, packs []*blockpb.Pack, ranges []uint32) bool {
+	if len(packs) == 0 || len(ranges) != 2*len(packs) {
+		return false
+	}
+	var questions []rangeQuestion
+	for i, pack := range packs {
+		start, end := ranges[2*i], ranges[2*i+1]
+		if start >= end || end > pack.Size || end-start > store.SmallBytes || !p.seemsWhole(pack) {
+			return false
+		}
+		for shardBytes := uint32(block.ShardBytes(pack.Scheme, int(pack.Size))); start < end; {
+			shard, span := pack.Shards[start/shardBytes], &storepb.Span{Offset: start % shardBytes}
+			if span.Length = min(end-start, shardBytes-span.Offset); pack.Scheme.Data == 1 {
+				shard = p.cheapestCopy(pack)
+			}
+			questions, start = addRange(questions, holder(shard), block.NameOf(namespace, pack, shard), span), start+span.Length
+		}
+	}
+	sound := make(chan bool, len(questions))
+	answered := func(unsound []byte, err error) { sound <- err == nil && len(unsound) == 0 }
+	for _, q := range questions {
+		p.stores.StartUnsound(q.store, q.names, q.spans, stragglerPatience, answered)
+	}
+	for range questions {
+		if !<-sound {
+			return false
+		}
+	}
+	return true
+}
+
+// seemsWhole reports whether nothing is known against any of a pack's shards.
+func (p *Packs) seemsWhole(pack *blockpb.Pack) bool {
+	m := p.maps.Map()
+	return !slices.ContainsFunc(pack.Shards, func(shard *blockpb.Shard) bool {
+		node := m.Node(shard.Node)
+		return shard.Faulty || node.GetIncarnation() != shard.Incarnation || node.GetDown() || node.GetStoreDead() || p.net.Suspect(shard.Node)
+	})
+}
+
+func (p *Packs) cheapestCopy(pack *blockpb.Pack) *blockpb.Shard {
+	for _, shard := range pack.Shards {
+		if shard.Node == p.net.Self().Node {
+			return shard
+		}
+	}
+	return pack.Shards[rand.IntN(len(pack.Shards))]
+}
+
+func addRange(questions []rangeQuestion, to transport.Peer, name block.ShardName, span *storepb.Span) []rangeQuestion {
+	i := slices.IndexFunc(questions, func(q rangeQuestion) bool { return q.store == to })
+	if i < 0 {
+		i, questions = len(questions), append(questions, rangeQuestion{store: to})
+	}
+	questions[i].names, questions[i].spans = name.Append(questions[i].names), append(questions[i].spans, span)
+	return questions
+}
