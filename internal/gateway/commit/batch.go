@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -12,8 +13,10 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const (
@@ -49,14 +52,18 @@ type batcher struct {
 
 // member is one publish in a batch.
 type member struct {
-	ns      *clusterpb.Namespace
-	command *pb.Command
+	ns *clusterpb.Namespace
+	// The command is made of the three that follow it.
+	command pb.Command
+	op      pb.Command_Commit
+	commit  pb.Commit
+	options varvepb.CommitOptions
 	// upload has its bytes, complete and hashed, and is nil if there are none.
 	upload  *upload.Upload
 	grounds grounds
 
-	// done is closed once these are set. With neither a result nor an error, the log has not tried it.
-	done   chan struct{}
+	// done ends once these are set. With neither a result nor an error, the log has not tried it.
+	done   sync.WaitGroup
 	result *pb.Result
 	doubt  route.Doubt
 	err    error
@@ -65,11 +72,12 @@ type member struct {
 // commit returns when the member's batch has ended, which it does in seconds. The client cannot call it off, since
 // others depend on its lease and its buffer.
 func (b *batcher) commit(m *member) {
-	m.done = make(chan struct{})
+	m.result, m.doubt, m.err = nil, false, nil
+	m.done.Add(1)
 	b.inside.Add(1)
 	defer b.inside.Add(-1)
 	b.send(b.join(m))
-	<-m.done
+	m.done.Wait()
 }
 
 // join returns the batch if it is due now.
@@ -77,7 +85,7 @@ func (b *batcher) join(m *member) []*member {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.waiting = append(b.waiting, m)
-	b.changes += len(m.command.GetCommit().Changes)
+	b.changes += len(m.commit.Changes)
 	if m.upload != nil {
 		b.bytes += m.upload.GatheredBytes()
 	}
@@ -102,7 +110,7 @@ func (b *batcher) onBeat() {
 
 func (b *batcher) take() (batch []*member) {
 	if len(b.waiting) > 0 {
-		batch, b.waiting, b.changes, b.bytes = b.waiting, nil, 0, 0
+		batch, b.waiting, b.changes, b.bytes = b.waiting, make([]*member, 0, 2*len(b.waiting)), 0, 0
 		b.lastSent, b.lastSize = time.Now(), len(batch)
 		b.sent[b.oldest], b.oldest = b.lastSent, (b.oldest+1)%len(b.sent)
 	}
@@ -122,18 +130,9 @@ func (b *batcher) send(batch []*member) {
 	if len(batch) == 0 {
 		return
 	}
-	var entries []*entry
-	for _, m := range batch {
-		i := slices.IndexFunc(entries, func(e *entry) bool { return e.takes(m) })
-		if i < 0 {
-			i, entries = len(entries), append(entries, &entry{ns: m.ns, protection: m.command.GetCommit().Protection})
-		}
-		entries[i].members = append(entries[i].members, m)
-	}
-	var unwritten []*packs.Unwritten
+	entries, unwritten := entriesOf(batch), make([]*packs.Unwritten, 0, len(batch))
 	for _, e := range entries {
-		e.pack()
-		unwritten = append(unwritten, e.packs...)
+		unwritten = e.pack(unwritten)
 	}
 	_ = b.pl.packs.WriteAll(context.Background(), unwritten) // Each pack has its own error.
 	for _, u := range unwritten {
@@ -148,22 +147,44 @@ func (b *batcher) send(batch []*member) {
 
 // entry is the part of a batch that goes into one namespace's log.
 type entry struct {
-	ns         *clusterpb.Namespace
-	protection string
-	members    []*member
-	packs      []*packs.Unwritten
+	ns      *clusterpb.Namespace
+	members []*member
+	packs   []*packs.Unwritten
+
+	// The command is made of what follows it.
+	command  pb.Command
+	op       pb.Command_Batch
+	batch    pb.Batch
+	packRoom [2]*blockpb.Pack
 }
 
-func (e *entry) takes(m *member) bool {
-	return m.ns.Id == e.ns.Id && m.command.GetCommit().Protection == e.protection
+// entriesOf sorts a batch. The members of one entry stay in the order in which they came.
+func entriesOf(batch []*member) []*entry {
+	slices.SortStableFunc(batch, compareEntries)
+	entries, commands := make([]*entry, 0, len(batch)), make([]*pb.Command, len(batch))
+	for first, end := 0, 1; first < len(batch); end++ {
+		if end == len(batch) || compareEntries(batch[first], batch[end]) != 0 {
+			e := &entry{ns: batch[first].ns, members: batch[first:end]}
+			e.command.Op, e.op.Batch, e.batch.Protection, e.batch.Commands = &e.op, &e.batch, batch[first].commit.Protection, commands[first:first:end]
+			entries, first = append(entries, e), end
+		}
+	}
+	return entries
 }
 
-// pack lays the members' blocks end to end.
-func (e *entry) pack() {
-	var packer upload.Packer
+func compareEntries(a, b *member) int {
+	if a.ns.Id != b.ns.Id {
+		return cmp.Compare(a.ns.Id, b.ns.Id)
+	}
+	return cmp.Compare(a.commit.Protection, b.commit.Protection)
+}
+
+// pack lays the members' blocks end to end, and adds its packs to those of the other entries.
+func (e *entry) pack(others []*packs.Unwritten) (all []*packs.Unwritten) {
+	packer := upload.Packer{Packs: others}
 	for _, m := range e.members {
 		if m.upload != nil {
-			packer.LeftBytes += m.upload.GatheredBytes()
+			packer.Expect(m.upload)
 		}
 	}
 	for _, m := range e.members {
@@ -171,12 +192,14 @@ func (e *entry) pack() {
 			packer.Add(m.upload)
 		}
 	}
-	e.packs = packer.Packs
+	e.packs = packer.Packs[len(others):]
+	return packer.Packs
 }
 
 // propose offers the entry to its log. If some pack was not stored, the members that have bytes fail without it (rule 2).
 func (e *entry) propose(pl *Pipeline) {
-	batch := &pb.Batch{Protection: e.protection}
+	batch, command := &e.batch, &e.command
+	batch.Packs = e.packRoom[:0]
 	for _, u := range e.packs {
 		if u.Err != nil {
 			batch.Packs, e.members = nil, failUploads(e.members, u.Err)
@@ -189,10 +212,9 @@ func (e *entry) propose(pl *Pipeline) {
 	}
 	var on grounds
 	for _, m := range e.members {
-		batch.Commands = append(batch.Commands, m.command)
+		batch.Commands = append(batch.Commands, &m.command)
 		on.join(m.grounds)
 	}
-	command := &pb.Command{Op: &pb.Command_Batch{Batch: batch}}
 	answered := pl.leases.Attach(e.ns, command)
 	pl.meta.Start(e.ns, command, pl.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt route.Doubt, err error) {
 		answered(result)
@@ -200,7 +222,7 @@ func (e *entry) propose(pl *Pipeline) {
 			if m.doubt, m.err = doubt, errs.Copy(err); i < len(result.Results) {
 				m.result = result.Results[i]
 			}
-			close(m.done)
+			m.done.Done()
 		}
 	})
 }
@@ -211,7 +233,7 @@ func failUploads(members []*member, err error) (others []*member) {
 			others = append(others, m)
 		} else {
 			m.err = errs.Copy(err)
-			close(m.done)
+			m.done.Done()
 		}
 	}
 	return others

@@ -64,6 +64,8 @@ import (
 const (
 	// changeOverheadBytes is about what a change costs in memory beyond its encoding.
 	changeOverheadBytes = 256
+	// Most publishes have no more than usualChanges.
+	usualChanges = 4
 	// A refusal by the gate usually means that the gateway's map or the leader's is a moment behind.
 	maxGateRounds = 5
 	gatePause     = 50 * time.Millisecond
@@ -117,6 +119,15 @@ type Publish struct {
 	clock  *clock         // likewise
 	// leave stops renewing the client's transaction, and the upload that it completes.
 	leave func()
+
+	// A small publish needs no memory but this.
+	room struct {
+		request request
+		member  member
+		list    [usualChanges]*pb.Change
+		changes [usualChanges]pb.Change
+		added   int
+	}
 }
 
 // Stage 1: bind.
@@ -140,7 +151,7 @@ func (pl *Pipeline) Begin(ctx context.Context, to Destination, mostBytes int64) 
 		return nil, err
 	}
 	p := &Publish{pl: pl, ctx: ctx, uploading: ctx, ns: ns, flow: flow, to: to, mostBytes: mostBytes, leave: func() {}}
-	if to.Transaction != "" {
+	if p.changes = p.room.list[:0]; to.Transaction != "" {
 		// No more bytes are taken for a transaction that has ended.
 		uploading, refuse := context.WithCancelCause(ctx)
 		stop := pl.namespaces.KeepAlive(ctx, ns, to.Transaction, refuse)
@@ -151,7 +162,8 @@ func (pl *Pipeline) Begin(ctx context.Context, to Destination, mostBytes int64) 
 
 // Add adds a change. For a put it reads the content to its end; for any other change content is nil.
 func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
-	added := &pb.Change{Change: change, IfEtag: change.GetIfEtag()}
+	added := p.newChange()
+	added.Change, added.IfEtag = change, change.GetIfEtag()
 	if added.IfEtag != "" || change.GetIfSeen() != nil {
 		ofOneFile := change.GetPut() != nil || change.GetDelete() != nil && !change.GetDelete().MissingOk && !change.Recursive
 		if !ofOneFile || p.to.Transaction == "" {
@@ -167,6 +179,14 @@ func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
 		put.S3Headers = nil
 	}
 	return p.AddLogged(added, content)
+}
+
+func (p *Publish) newChange() *pb.Change {
+	if p.room.added == usualChanges {
+		return &pb.Change{}
+	}
+	p.room.added++
+	return &p.room.changes[p.room.added-1]
 }
 
 // Stage 2: store the bytes as they come.
@@ -224,14 +244,14 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	if err := namespace.CheckOptions(options); err != nil {
 		return nil, err
 	}
-	r, err := p.pl.newRequest(p.ctx, p.ns, options.GetRequestId())
-	if err != nil {
+	r := &p.room.request
+	if err := r.begin(p.ctx, p.pl, p.ns, options.GetRequestId()); err != nil {
 		return nil, err
 	}
 	if r.writeName = options.GetWriteName(); len(r.writeName) != 0 && len(r.writeName) != namespace.NonceBytes {
 		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", namespace.NonceBytes)
 	}
-	w.ID, options = r.id, logged(p.ctx, options)
+	w.ID, options = r.id, logIn(&p.room.member.options, p.flow.Key, options)
 	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
 	unread, err := p.confirmPiece(r, spills)
 	if err != nil {
@@ -258,8 +278,10 @@ func (p *Publish) small() bool {
 // commitInBatch makes a small publish's first attempt. It returns nothing if the publish is to go on by itself, which
 // is how all that is rare is dealt with: a refusal by the gate, a block that must be sent, a wait for a large commit.
 func (p *Publish) commitInBatch(r *request, options *varvepb.CommitOptions) (*pb.Result, error) {
-	commit := &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Options: options, Call: p.to.Call, Attempt: p.to.Attempt, CopiesHead: p.asked.copiesHead}
-	m := &member{ns: p.ns, grounds: p.grounds, command: &pb.Command{Request: r.id, Op: &pb.Command_Commit{Commit: commit}}}
+	m := &p.room.member
+	m.commit = pb.Commit{Changes: p.changes, Protection: p.to.Protection, Options: options, Call: p.to.Call, Attempt: p.to.Attempt, CopiesHead: p.asked.copiesHead}
+	m.command.Request, m.command.Op, m.op.Commit = r.id, &m.op, &m.commit
+	m.ns, m.grounds = p.ns, p.grounds
 	if p.upload != nil && p.upload.GatheredBytes() > 0 {
 		m.upload = p.upload
 	}
@@ -315,8 +337,8 @@ func (p *Publish) takePiece() (piece *pb.Commit, err error) {
 	piece = &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Transaction: p.to.Transaction, Unconfirmed: p.unconfirmed}
 	piece.AskedHead, piece.AskedStamp = p.asked.head, p.asked.stamp
 	if p.upload != nil {
-		p.fresh = !p.upload.Began()
 		piece.Packs, err = p.upload.Flush()
+		p.fresh = p.upload.Fresh()
 	}
 	p.pl.limits.Changes.Give(p.flow, p.changeBytes)
 	p.changes, p.blocks, p.changeBytes, p.unconfirmed = nil, 0, 0, nil

@@ -59,22 +59,28 @@ type request struct {
 	evidence *route.Evidence
 }
 
-// newRequest checks the ID that a request came with, or makes one up.
 func (pl *Pipeline) newRequest(ctx context.Context, ns *clusterpb.Namespace, id *varvepb.RequestId) (*request, error) {
-	switch {
+	r := &request{}
+	return r, r.begin(ctx, pl, ns, id)
+}
+
+// begin checks the ID that a request came with, or makes one up.
+func (r *request) begin(ctx context.Context, pl *Pipeline, ns *clusterpb.Namespace, id *varvepb.RequestId) error {
+	switch *r = (request{pl: pl, ns: ns, id: id, askable: id != nil}); {
 	case id == nil:
 		clock, err := pl.readClock(ctx, ns)
-		return &request{pl: pl, ns: ns, id: clock.mint()}, err
+		r.id = clock.mint()
+		return err
 	case len(id.Nonce) != namespace.NonceBytes || id.NamespaceId == 0:
-		return nil, errs.New(errs.Invalid, "a request ID needs the namespace's ID and a nonce of %d bytes", namespace.NonceBytes)
+		return errs.New(errs.Invalid, "a request ID needs the namespace's ID and a nonce of %d bytes", namespace.NonceBytes)
 	case id.NamespaceId != ns.Id:
 		// Either the caller or this node is behind. Make sure that next time it is not this node.
 		if _, err := pl.namespaces.LookupFresh(ctx, ns.Name); err != nil {
-			return nil, err
+			return err
 		}
-		return nil, bind.ErrRecreated(ns.Name)
+		return bind.ErrRecreated(ns.Name)
 	}
-	return &request{pl: pl, ns: ns, id: id, askable: true}, nil
+	return nil
 }
 
 func (r *request) decide(ctx context.Context, command *pb.Command) (*varvepb.Outcome, error) {
@@ -140,8 +146,11 @@ func (pl *Pipeline) Settle(ctx context.Context, r *varvepb.SettleRequest) (*varv
 
 // logged returns a caller's options as the log is to have them.
 func logged(ctx context.Context, given *varvepb.CommitOptions) *varvepb.CommitOptions {
-	options := &varvepb.CommitOptions{Committer: admit.CallerOf(ctx)}
-	if given != nil {
+	return logIn(&varvepb.CommitOptions{}, admit.CallerOf(ctx), given)
+}
+
+func logIn(options *varvepb.CommitOptions, committer string, given *varvepb.CommitOptions) *varvepb.CommitOptions {
+	if options.Committer = committer; given != nil {
 		options.Message, options.IdempotencyKey, options.IfHead, options.Author = given.Message, given.IdempotencyKey, given.IfHead, given.Author
 		options.KeyDigest = given.KeyDigest
 	}

@@ -14,13 +14,18 @@ const SmallBytes = store.SmallBytes
 
 // Packer lays the blocks of one namespace's small uploads end to end. A new pack begins where one is full, or the lease has rotated.
 type Packer struct {
-	// LeftBytes is what the uploads that are still to be added have gathered. It is set before the first.
-	LeftBytes int
 	// Packs are for the caller to write. Their Data is then for recycle.Put.
 	Packs []*packs.Unwritten
 
 	last  *packs.Unwritten
 	lease *leases.Lease
+	// These count what has been expected, and is still to be added.
+	leftBytes, leftBlocks int
+}
+
+// Expect must be called for every upload before the first is added.
+func (p *Packer) Expect(u *Upload) {
+	p.leftBytes, p.leftBlocks = p.leftBytes+u.filled, p.leftBlocks+len(u.gathered)
 }
 
 // Add copies an upload's gathered blocks. The upload keeps them, in case it has to write them by itself after all.
@@ -28,11 +33,11 @@ func (p *Packer) Add(u *Upload) {
 	data, most := u.intake[:u.filled], min(u.gatherBytes(), SmallBytes)
 	for _, b := range u.gathered {
 		if u.lease != p.lease || len(p.last.Data)+int(b.Size) > most {
-			pack := &blockpb.Pack{Id: u.lease.NextPack(), Scheme: u.scheme(int(b.Size))}
-			p.last = &packs.Unwritten{Namespace: u.ns.Id, Pack: pack, Data: recycle.Get(block.CodedBytes(pack.Scheme, min(p.LeftBytes, most)))[:0]}
+			pack := &blockpb.Pack{Id: u.lease.NextPack(), Scheme: u.scheme(int(b.Size)), Blocks: make([]*blockpb.Block, 0, p.leftBlocks)}
+			p.last = &packs.Unwritten{Namespace: u.ns.Id, Pack: pack, Data: recycle.Get(block.CodedBytes(pack.Scheme, min(p.leftBytes, most)))[:0]}
 			p.lease, p.Packs = u.lease, append(p.Packs, p.last)
 		}
 		p.last.Pack.Blocks, p.last.Data = append(p.last.Pack.Blocks, b), append(p.last.Data, data[:b.Size]...)
-		data, p.LeftBytes = data[b.Size:], p.LeftBytes-int(b.Size)
+		data, p.leftBytes, p.leftBlocks = data[b.Size:], p.leftBytes-int(b.Size), p.leftBlocks-1
 	}
 }

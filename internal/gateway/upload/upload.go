@@ -83,18 +83,24 @@ type Upload struct {
 	burst   burst
 	began   bool
 	early   int
+	fresh   bool
 	skipped []*blockpb.Block
 	// spooled is set if its last large block came by way of the disk.
 	spooled bool
 
-	writes     sync.WaitGroup
+	// Until the first burst, which a small upload never has, writing is ctx, and the next two are nil.
 	writing    context.Context
 	stopWrites context.CancelCauseFunc
 	window     *semaphore.Weighted
+	writes     sync.WaitGroup
 
 	mu    sync.Mutex
-	seen  map[block.Hash]bool
+	seen  hashes
 	packs []*blockpb.Pack
+	// sent says that some shard has left since the last Flush.
+	sent bool
+
+	few fewBlocks
 }
 
 // Begin is where a publish is refused for want of memory or staging room, before any of its bytes are taken.
@@ -112,9 +118,8 @@ func (up *Uploader) Begin(ctx context.Context, ns *clusterpb.Namespace, to Targe
 	}
 	u := &Upload{
 		up: up, ctx: ctx, ns: ns, flow: admit.FlowOf(ctx, ns), to: to, lease: l, settings: l.Settings, leftBytes: unbounded,
-		window: semaphore.NewWeighted(uploadWindowBytes), seen: map[block.Hash]bool{},
 	}
-	u.writing, u.stopWrites = context.WithCancelCause(ctx)
+	u.writing, u.gathered = ctx, u.few.gathered[:0]
 	if protection != "" {
 		err = namespace.CheckProtection(l.Settings, protection)
 	}
@@ -172,7 +177,7 @@ func (u *Upload) File(path string, size *uint64, content Content) ([]*blockpb.Bl
 			if total%uint64(u.blockBytes()) != 0 || int(b.Size) > u.blockBytes() {
 				return nil, errs.New(errs.Invalid, "every block of %q but the last must have %d bytes", path, u.blockBytes())
 			}
-			blocks, total = append(blocks, b), total+uint64(b.Size)
+			blocks, total = u.few.addToFile(blocks, b), total+uint64(b.Size)
 		}
 		ended = ended && skipped == nil
 		switch {
@@ -260,14 +265,12 @@ func fill(content io.Reader, buffer []byte) (n int, ended bool, err error) {
 func (u *Upload) firstSight(b *blockpb.Block) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	first := !u.seen[block.Hash(b.Sha256)]
-	u.seen[block.Hash(b.Sha256)] = true
-	return first
+	return u.seen.add(block.Hash(b.Sha256))
 }
 
 // gather keeps a small block that has just been read into the intake buffer.
 func (u *Upload) gather(data []byte) (*blockpb.Block, error) {
-	b := block.Describe(data)
+	b := u.few.describe(data)
 	if !u.firstSight(b) {
 		return b, nil
 	}
@@ -351,7 +354,10 @@ func (u *Upload) sendBurst() error {
 	if b.buffer == nil {
 		return nil
 	}
-	u.burst = burst{}
+	if u.burst = (burst{}); u.window == nil {
+		u.window = semaphore.NewWeighted(uploadWindowBytes)
+		u.writing, u.stopWrites = context.WithCancelCause(u.ctx)
+	}
 	weight := int64(max(min(b.used, block.MaxBytes), minPackWeight))
 	if u.window.Acquire(u.writing, weight) != nil {
 		b.giveBack(u.up.Limits.Buffers)
@@ -364,6 +370,9 @@ func (u *Upload) sendBurst() error {
 			p.Pack.Blocks = b.describe[i](p.Data)
 		}
 		wanted := slices.DeleteFunc(b.packs, func(p *packs.Unwritten) bool { return len(p.Pack.Blocks) == 0 })
+		u.mu.Lock()
+		u.sent = true
+		u.mu.Unlock()
 		if err := u.up.Packs.WriteAll(background.WithPace(u.writing, u.up.newPace()), wanted); err != nil {
 			u.stopWrites(err)
 			return
@@ -384,7 +393,7 @@ func (u *Upload) failure() error { return errs.From(context.Cause(u.writing), er
 func (u *Upload) Flush() ([]*blockpb.Pack, error) {
 	u.skipped = nil
 	u.mu.Lock()
-	u.early = len(u.packs)
+	u.early, u.fresh = len(u.packs), !u.sent
 	u.mu.Unlock()
 	if len(u.gathered) > 0 {
 		if err := u.writeGathered(); err != nil {
@@ -395,8 +404,7 @@ func (u *Upload) Flush() ([]*blockpb.Pack, error) {
 	if err != nil {
 		return nil, err
 	}
-	u.packs = nil
-	clear(u.seen)
+	u.packs, u.sent, u.seen = nil, false, hashes{}
 	return stored, nil
 }
 
@@ -423,6 +431,9 @@ func (u *Upload) WrittenBytes() int64 { return u.writtenBytes }
 // EarlyPacks counts the first packs of the last Flush, which had all their receipts before it.
 func (u *Upload) EarlyPacks() int { return u.early }
 
+// Fresh reports whether every shard of the last Flush left after that was called, so that its receipts are newer than the last byte.
+func (u *Upload) Fresh() bool { return u.fresh }
+
 // Skipped returns the blocks that the sender has left out since the last Flush.
 func (u *Upload) Skipped() []*blockpb.Block { return u.skipped }
 
@@ -431,16 +442,19 @@ func (u *Upload) Lease() *leases.Lease { return u.lease }
 
 // Close stops the writes, and gives back the memory and the leases.
 func (u *Upload) Close() {
-	u.stopWrites(nil)
-	u.writes.Wait()
+	if u.stopWrites != nil {
+		u.stopWrites(nil)
+		u.writes.Wait()
+	}
 	u.burst.giveBack(u.up.Limits.Buffers)
 	u.DropIntake()
 	if !u.own {
 		u.DropBudget()
 	}
-	for _, l := range append(u.earlier, u.lease) {
+	for _, l := range u.earlier {
 		l.Release()
 	}
+	u.lease.Release()
 }
 
 // newPace is for one large block, on its way in or out. At full speed it would take all of a small gateway's cores for a second.
