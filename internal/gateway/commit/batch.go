@@ -61,6 +61,8 @@ type member struct {
 	// upload has its bytes, complete and hashed, and is nil if there are none.
 	upload  *upload.Upload
 	grounds grounds
+	// hurried makes it a batch by itself, which leaves at once.
+	hurried bool
 
 	// done ends once these are set. With neither a result nor an error, the log has not tried it.
 	done   sync.WaitGroup
@@ -76,7 +78,11 @@ func (b *batcher) commit(m *member) {
 	m.done.Add(1)
 	b.inside.Add(1)
 	defer b.inside.Add(-1)
-	b.send(b.join(m))
+	if m.hurried {
+		b.send([]*member{m})
+	} else {
+		b.send(b.join(m))
+	}
 	m.done.Wait()
 }
 

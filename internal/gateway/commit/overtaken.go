@@ -15,13 +15,16 @@ import (
 )
 
 // What a rollback or a copy names depends on when it applies. So it tells the log when the stores were asked, and is turned away
-// if it may have come to name other files. A commit is then spilled. A write to a transaction, or from a ref that moves, has the stores
+// if it may have come to name other files. A small copy then simply asks again, a few times, and any other commit is spilled.
+// A write to a transaction, or from a ref that moves, has the stores
 // read all that it could name. Only a file that is younger still can overtake that, and the log then has the source's writers wait.
 
 const (
 	// A write is refused once it has asked again so many times, or after lateReadingPatience if it has much to read.
 	maxAskedAgain       = 8
 	lateReadingPatience = 15 * time.Second
+	// A spill takes five entries and a turn among the large commits, where another try takes one entry.
+	maxTriedAgain = 3
 )
 
 // moment is from before a question, as in a Commit.
@@ -41,6 +44,11 @@ func slides(c *pb.Change) bool { return namespace.Slide(c) > 0 }
 // maySpill is false of a commit whose spill might never end, since that is refused whenever a ref that it reads moves to other files.
 func maySpill(changes []*pb.Change) bool {
 	return !slices.ContainsFunc(changes, slides) && (!slices.ContainsFunc(changes, namespace.MayMove) || !slices.ContainsFunc(changes, isCopy))
+}
+
+// triesAgain reports whether a publish that its batch has not decided is to verify its sources again, for another.
+func (p *Publish) triesAgain() bool {
+	return p.room.member.result.GetOvertaken() && p.upload == nil && p.overtaken < maxTriedAgain
 }
 
 // followsHead reports whether other commits can change what a change takes.

@@ -108,6 +108,8 @@ type Publish struct {
 	grounds     grounds
 	readings    []*reading
 	asked       moment
+	// overtaken counts the batches in which it has found a source changed.
+	overtaken int
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
 
@@ -253,15 +255,21 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	}
 	w.ID, options = r.id, logIn(&p.room.member.options, p.flow.Key, options)
 	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
-	unread, err := p.confirmPiece(r, spills)
-	if err != nil {
-		return nil, err
-	}
-	spills = spills || unread && p.to.Transaction == ""
-	if !spills && p.small() && p.unconfirmed == nil {
+	for {
+		unread, err := p.confirmPiece(r, spills)
+		if err != nil {
+			return nil, r.doubt.Explain(err)
+		}
+		if spills = spills || unread && p.to.Transaction == ""; spills || !p.small() || p.unconfirmed != nil {
+			break
+		}
 		if result, err := p.commitInBatch(r, options); result != nil || err != nil {
 			return r.conclude(p.ctx, result, err)
 		}
+		if !p.triesAgain() {
+			break
+		}
+		p.overtaken, p.grounds = p.overtaken+1, grounds{}
 	}
 	return p.commitConfirmed(r, options, spills)
 }
@@ -281,12 +289,12 @@ func (p *Publish) commitInBatch(r *request, options *varvepb.CommitOptions) (*pb
 	m := &p.room.member
 	m.commit = pb.Commit{Changes: p.changes, Protection: p.to.Protection, Options: options, Call: p.to.Call, Attempt: p.to.Attempt, CopiesHead: p.asked.copiesHead}
 	m.command.Request, m.command.Op, m.op.Commit = r.id, &m.op, &m.commit
-	m.ns, m.grounds = p.ns, p.grounds
+	m.ns, m.grounds, m.hurried = p.ns, p.grounds, p.overtaken > 0
 	if p.upload != nil && p.upload.GatheredBytes() > 0 {
 		m.upload = p.upload
 	}
 	p.pl.batches.commit(m)
-	r.doubt = m.doubt || route.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
+	r.doubt = r.doubt || m.doubt || route.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
 	// A leader that is short of room refuses a whole batch for one commit that adds a file, and would take a deletion by itself.
 	if errs.Is(m.err, errs.Full) && !slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.GetDelete() == nil }) {
 		return nil, nil

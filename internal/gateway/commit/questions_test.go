@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -87,6 +88,31 @@ func TestOnlyReceiptsFromAfterTheLastByteNeedNoSecondWord(t *testing.T) {
 		_, err = p.takePiece()
 		if must(t, err); p.fresh == early {
 			t.Errorf("with shards that left early (%v), fresh is %v", early, p.fresh)
+		}
+	}
+}
+
+func TestASmallCopyThatIsOvertakenInItsBatchHasItsNewSourceReadAndNeedsNoSpill(t *testing.T) {
+	t.Parallel()
+	for _, rotten := range []bool{false, true} {
+		r, newer := newCopiesRig(t), random(wholeBlock)
+		r.put(Destination{}, "a", random(100))
+		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
+		must(t, err)
+		t.Cleanup(p.Close)
+		must(t, p.Add(copyOf("a", "b", false), nil))
+		copying := &smallPublish{Publish: p}
+		r.inOneBatch([]*smallPublish{copying}, func() {
+			if r.put(Destination{}, "a", newer); rotten {
+				r.rotCopies(newer)
+			}
+			p.room.member.grounds.heard = time.Now().Add(time.Hour) // Only the log is to notice.
+		})
+		if rotten != errs.Is(copying.err, errs.Damaged) || p.overtaken != 1 || !rotten && p.spill != nil {
+			t.Fatalf("got %v after %d further tries, with the spill %v", copying.err, p.overtaken, p.spill)
+		}
+		if !rotten {
+			r.wantFile("b", newer)
 		}
 	}
 }
