@@ -243,7 +243,10 @@ type Message struct {
 	LagTicks uint64 `protobuf:"varint,275,opt,name=lag_ticks,json=lagTicks,proto3" json:"lag_ticks,omitempty"`
 	// Likewise: the sender's disk is full, so it takes no commands.
 	Full bool `protobuf:"varint,435,opt,name=full,proto3" json:"full,omitempty"`
-	// Like a nudge, these two are not for Raft.
+	// On an append: it only tells of the commit index, and wants no answer unless it is rejected.
+	Announcement bool `protobuf:"varint,16,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	// Like a nudge, these three are not for Raft.
+	Sums   *Sums   `protobuf:"bytes,17,opt,name=sums,proto3" json:"sums,omitempty"`
 	Probe  *Probe  `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
 	Answer *Answer `protobuf:"bytes,31,opt,name=answer,proto3" json:"answer,omitempty"`
 	// Of the group's members: with an answer, while members or notaries change, and with an entry that may vouch.
@@ -401,6 +404,20 @@ func (x *Message) GetFull() bool {
 	return false
 }
 
+func (x *Message) GetAnnouncement() bool {
+	if x != nil {
+		return x.Announcement
+	}
+	return false
+}
+
+func (x *Message) GetSums() *Sums {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 func (x *Message) GetProbe() *Probe {
 	if x != nil {
 		return x.Probe
@@ -422,6 +439,95 @@ func (x *Message) GetStarts() []*Start {
 	return nil
 }
 
+// Sums are what a replica has come to for the entries from `first` to `last`.
+type Sums struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// For each of those that it still knows: the index, the sum of the result, and the sum of the state.
+	Triples []uint64 `protobuf:"fixed64,3,rep,packed,name=triples,proto3" json:"triples,omitempty"`
+	// The replica whose mistakes the sender's rows would share.
+	Origin uint64 `protobuf:"fixed64,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Its rows have differed from another's, and no majority has since agreed with them.
+	InDoubt bool `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// The sender only asks for the receiver's.
+	Asks          bool `protobuf:"varint,6,opt,name=asks,proto3" json:"asks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sums) Reset() {
+	*x = Sums{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sums) ProtoMessage() {}
+
+func (x *Sums) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sums.ProtoReflect.Descriptor instead.
+func (*Sums) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sums) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Sums) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Sums) GetTriples() []uint64 {
+	if x != nil {
+		return x.Triples
+	}
+	return nil
+}
+
+func (x *Sums) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Sums) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Sums) GetAsks() bool {
+	if x != nil {
+		return x.Asks
+	}
+	return false
+}
+
 // Probe is how a replica in recovery asks another what it may have forgotten.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -435,7 +541,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +553,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +566,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -511,7 +617,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +629,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +642,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetNonce() uint64 {
@@ -635,7 +741,7 @@ type Naming struct {
 
 func (x *Naming) Reset() {
 	*x = Naming{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +753,7 @@ func (x *Naming) String() string {
 func (*Naming) ProtoMessage() {}
 
 func (x *Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +766,7 @@ func (x *Naming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Naming.ProtoReflect.Descriptor instead.
 func (*Naming) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Naming) GetFormat() uint32 {
@@ -693,7 +799,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +811,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +824,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Note) GetGroup() uint64 {
@@ -772,7 +878,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +890,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +903,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -841,7 +947,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +959,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +972,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Members) GetIndex() uint64 {
@@ -909,7 +1015,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1027,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1040,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -976,7 +1082,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1094,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1107,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Applied) GetReplica() uint64 {
@@ -1062,7 +1168,7 @@ type Paired struct {
 
 func (x *Paired) Reset() {
 	*x = Paired{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1180,7 @@ func (x *Paired) String() string {
 func (*Paired) ProtoMessage() {}
 
 func (x *Paired) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1193,7 @@ func (x *Paired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paired.ProtoReflect.Descriptor instead.
 func (*Paired) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 // Disputed is the row that says that a replica differs from another, and that no majority has settled it.
@@ -1099,7 +1205,7 @@ type Disputed struct {
 
 func (x *Disputed) Reset() {
 	*x = Disputed{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1217,7 @@ func (x *Disputed) String() string {
 func (*Disputed) ProtoMessage() {}
 
 func (x *Disputed) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1230,7 @@ func (x *Disputed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disputed.ProtoReflect.Descriptor instead.
 func (*Disputed) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 // Copied is the row that says that a replica's rows came in a snapshot, and that no independent majority has agreed with them since.
@@ -1138,7 +1244,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1256,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1269,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Copied) GetOrigin() uint64 {
@@ -1186,7 +1292,7 @@ type DigestQuery struct {
 
 func (x *DigestQuery) Reset() {
 	*x = DigestQuery{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1304,7 @@ func (x *DigestQuery) String() string {
 func (*DigestQuery) ProtoMessage() {}
 
 func (x *DigestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1317,7 @@ func (x *DigestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestQuery.ProtoReflect.Descriptor instead.
 func (*DigestQuery) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DigestQuery) GetFormat() uint32 {
@@ -1259,7 +1365,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1377,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1390,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Digest) GetSum() []byte {
@@ -1340,7 +1446,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1458,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1471,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotHeader) GetFormat() uint32 {
@@ -1422,7 +1528,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1540,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1553,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunk) GetKeys() [][]byte {
@@ -1485,7 +1591,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1603,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1616,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SegmentHeader) GetNumber() uint64 {
@@ -1558,7 +1664,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1676,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1689,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaState) GetReplica() uint64 {
@@ -1674,7 +1780,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x06R\x06number\"H\n" +
 	"\x06Starts\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x06R\x03own\x12,\n" +
-	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\xca\x04\n" +
+	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\x99\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1694,10 +1800,19 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05nudge\x18\x0e \x01(\bR\x05nudge\x12#\n" +
 	"\rtrouble_ticks\x18\x0f \x01(\x04R\ftroubleTicks\x12\x1c\n" +
 	"\tlag_ticks\x18\x93\x02 \x01(\x04R\blagTicks\x12\x13\n" +
-	"\x04full\x18\xb3\x03 \x01(\bR\x04full\x12,\n" +
+	"\x04full\x18\xb3\x03 \x01(\bR\x04full\x12\"\n" +
+	"\fannouncement\x18\x10 \x01(\bR\fannouncement\x12)\n" +
+	"\x04sums\x18\x11 \x01(\v2\x15.varve.consensus.SumsR\x04sums\x12,\n" +
 	"\x05probe\x18\x1e \x01(\v2\x16.varve.consensus.ProbeR\x05probe\x12/\n" +
 	"\x06answer\x18\x1f \x01(\v2\x17.varve.consensus.AnswerR\x06answer\x12.\n" +
-	"\x06starts\x18K \x03(\v2\x16.varve.consensus.StartR\x06starts\"e\n" +
+	"\x06starts\x18K \x03(\v2\x16.varve.consensus.StartR\x06starts\"\x91\x01\n" +
+	"\x04Sums\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x18\n" +
+	"\atriples\x18\x03 \x03(\x06R\atriples\x12\x16\n" +
+	"\x06origin\x18\x04 \x01(\x06R\x06origin\x12\x19\n" +
+	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x12\n" +
+	"\x04asks\x18\x06 \x01(\bR\x04asks\"e\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +
@@ -1817,56 +1932,58 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: varve.consensus.Batch
 	(*Start)(nil),          // 1: varve.consensus.Start
 	(*Starts)(nil),         // 2: varve.consensus.Starts
 	(*Message)(nil),        // 3: varve.consensus.Message
-	(*Probe)(nil),          // 4: varve.consensus.Probe
-	(*Answer)(nil),         // 5: varve.consensus.Answer
-	(*Naming)(nil),         // 6: varve.consensus.Naming
-	(*Note)(nil),           // 7: varve.consensus.Note
-	(*Notes)(nil),          // 8: varve.consensus.Notes
-	(*Members)(nil),        // 9: varve.consensus.Members
-	(*Entry)(nil),          // 10: varve.consensus.Entry
-	(*Applied)(nil),        // 11: varve.consensus.Applied
-	(*Paired)(nil),         // 12: varve.consensus.Paired
-	(*Disputed)(nil),       // 13: varve.consensus.Disputed
-	(*Copied)(nil),         // 14: varve.consensus.Copied
-	(*DigestQuery)(nil),    // 15: varve.consensus.DigestQuery
-	(*Digest)(nil),         // 16: varve.consensus.Digest
-	(*SnapshotHeader)(nil), // 17: varve.consensus.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 18: varve.consensus.SnapshotChunk
-	(*SegmentHeader)(nil),  // 19: varve.consensus.SegmentHeader
-	(*ReplicaState)(nil),   // 20: varve.consensus.ReplicaState
-	nil,                    // 21: varve.consensus.Answer.PromotionsEntry
-	nil,                    // 22: varve.consensus.Answer.RemovalsEntry
-	nil,                    // 23: varve.consensus.Answer.NamingsEntry
+	(*Sums)(nil),           // 4: varve.consensus.Sums
+	(*Probe)(nil),          // 5: varve.consensus.Probe
+	(*Answer)(nil),         // 6: varve.consensus.Answer
+	(*Naming)(nil),         // 7: varve.consensus.Naming
+	(*Note)(nil),           // 8: varve.consensus.Note
+	(*Notes)(nil),          // 9: varve.consensus.Notes
+	(*Members)(nil),        // 10: varve.consensus.Members
+	(*Entry)(nil),          // 11: varve.consensus.Entry
+	(*Applied)(nil),        // 12: varve.consensus.Applied
+	(*Paired)(nil),         // 13: varve.consensus.Paired
+	(*Disputed)(nil),       // 14: varve.consensus.Disputed
+	(*Copied)(nil),         // 15: varve.consensus.Copied
+	(*DigestQuery)(nil),    // 16: varve.consensus.DigestQuery
+	(*Digest)(nil),         // 17: varve.consensus.Digest
+	(*SnapshotHeader)(nil), // 18: varve.consensus.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 19: varve.consensus.SnapshotChunk
+	(*SegmentHeader)(nil),  // 20: varve.consensus.SegmentHeader
+	(*ReplicaState)(nil),   // 21: varve.consensus.ReplicaState
+	nil,                    // 22: varve.consensus.Answer.PromotionsEntry
+	nil,                    // 23: varve.consensus.Answer.RemovalsEntry
+	nil,                    // 24: varve.consensus.Answer.NamingsEntry
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
 	3,  // 0: varve.consensus.Batch.messages:type_name -> varve.consensus.Message
 	1,  // 1: varve.consensus.Starts.peers:type_name -> varve.consensus.Start
-	10, // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
-	4,  // 3: varve.consensus.Message.probe:type_name -> varve.consensus.Probe
-	5,  // 4: varve.consensus.Message.answer:type_name -> varve.consensus.Answer
-	1,  // 5: varve.consensus.Message.starts:type_name -> varve.consensus.Start
-	9,  // 6: varve.consensus.Probe.members:type_name -> varve.consensus.Members
-	9,  // 7: varve.consensus.Answer.members:type_name -> varve.consensus.Members
-	21, // 8: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
-	22, // 9: varve.consensus.Answer.removals:type_name -> varve.consensus.Answer.RemovalsEntry
-	23, // 10: varve.consensus.Answer.namings:type_name -> varve.consensus.Answer.NamingsEntry
-	1,  // 11: varve.consensus.Note.starts:type_name -> varve.consensus.Start
-	7,  // 12: varve.consensus.Notes.notes:type_name -> varve.consensus.Note
-	1,  // 13: varve.consensus.Notes.starts:type_name -> varve.consensus.Start
-	11, // 14: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
-	1,  // 15: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
-	6,  // 16: varve.consensus.Answer.NamingsEntry.value:type_name -> varve.consensus.Naming
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
+	4,  // 3: varve.consensus.Message.sums:type_name -> varve.consensus.Sums
+	5,  // 4: varve.consensus.Message.probe:type_name -> varve.consensus.Probe
+	6,  // 5: varve.consensus.Message.answer:type_name -> varve.consensus.Answer
+	1,  // 6: varve.consensus.Message.starts:type_name -> varve.consensus.Start
+	10, // 7: varve.consensus.Probe.members:type_name -> varve.consensus.Members
+	10, // 8: varve.consensus.Answer.members:type_name -> varve.consensus.Members
+	22, // 9: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
+	23, // 10: varve.consensus.Answer.removals:type_name -> varve.consensus.Answer.RemovalsEntry
+	24, // 11: varve.consensus.Answer.namings:type_name -> varve.consensus.Answer.NamingsEntry
+	1,  // 12: varve.consensus.Note.starts:type_name -> varve.consensus.Start
+	8,  // 13: varve.consensus.Notes.notes:type_name -> varve.consensus.Note
+	1,  // 14: varve.consensus.Notes.starts:type_name -> varve.consensus.Start
+	12, // 15: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
+	1,  // 16: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
+	7,  // 17: varve.consensus.Answer.NamingsEntry.value:type_name -> varve.consensus.Naming
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -1880,7 +1997,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

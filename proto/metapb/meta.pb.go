@@ -457,9 +457,7 @@ type Opinion struct {
 	// The replica had gone beyond the entry, and has read the rows as they were later.
 	Later bool `protobuf:"varint,2,opt,name=later,proto3" json:"later,omitempty"`
 	// Unless it is 0, the page was ended for lack of time, after so much work.
-	DueWork uint64 `protobuf:"varint,3,opt,name=due_work,json=dueWork,proto3" json:"due_work,omitempty"`
-	// With a namespace's result: a hash of what tells a leader to look for packs in need. It decides nothing about the result.
-	TroubleSum    uint64 `protobuf:"fixed64,526,opt,name=trouble_sum,json=troubleSum,proto3" json:"trouble_sum,omitempty"`
+	DueWork       uint64 `protobuf:"varint,3,opt,name=due_work,json=dueWork,proto3" json:"due_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,13 +513,6 @@ func (x *Opinion) GetDueWork() uint64 {
 	return 0
 }
 
-func (x *Opinion) GetTroubleSum() uint64 {
-	if x != nil {
-		return x.TroubleSum
-	}
-	return 0
-}
-
 var File_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_metapb_meta_proto_rawDesc = "" +
@@ -568,13 +559,11 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\bdisputed\x18\xc9\x03 \x01(\bR\bdisputed\x12!\n" +
 	"\tmap_since\x18\xf4\x03 \x01(\x04H\x00R\bmapSince\x88\x01\x01B\f\n" +
 	"\n" +
-	"_map_since\"n\n" +
+	"_map_since\"L\n" +
 	"\aOpinion\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\x06R\x03sum\x12\x14\n" +
 	"\x05later\x18\x02 \x01(\bR\x05later\x12\x19\n" +
-	"\bdue_work\x18\x03 \x01(\x04R\adueWork\x12 \n" +
-	"\vtrouble_sum\x18\x8e\x04 \x01(\x06R\n" +
-	"troubleSumB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
+	"\bdue_work\x18\x03 \x01(\x04R\adueWorkB1Z/github.com/tidewater-imaging/varve/proto/metapbb\x06proto3"
 
 var (
 	file_metapb_meta_proto_rawDescOnce sync.Once

@@ -151,7 +151,6 @@ func (m *Opinion) CloneVT() *Opinion {
 	r.Sum = m.Sum
 	r.Later = m.Later
 	r.DueWork = m.DueWork
-	r.TroubleSum = m.TroubleSum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -585,14 +584,6 @@ func (m *Opinion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TroubleSum != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TroubleSum))
-		i--
-		dAtA[i] = 0x20
-		i--
-		dAtA[i] = 0xf1
-	}
 	if m.DueWork != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueWork))
 		i--
@@ -769,9 +760,6 @@ func (m *Opinion) SizeVT() (n int) {
 	}
 	if m.DueWork != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DueWork))
-	}
-	if m.TroubleSum != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1630,16 +1618,6 @@ func (m *Opinion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 526:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TroubleSum", wireType)
-			}
-			m.TroubleSum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TroubleSum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -32,10 +33,10 @@ type appliers struct {
 	closed bool
 }
 
-func (a *appliers) add(r *replica, requests []*raftpb.Message) {
+func (a *appliers) add(r *replica, request *raftpb.Message) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r.toApply = append(r.toApply, requests...)
+	r.toApply = append(r.toApply, request)
 	if !r.scheduled {
 		r.scheduled = true
 		a.queue = append(a.queue, r)
@@ -121,8 +122,8 @@ func (o *outcome) endAfter(n int) {
 func (r *replica) apply(work []*raftpb.Message) {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	o := &outcome{}
-	for _, m := range work {
+	o := &outcome{entries: slices.Clip(work[0].GetEntries()), responses: slices.Clip(work[0].GetResponses())}
+	for _, m := range work[1:] {
 		o.entries = append(o.entries, m.GetEntries()...)
 		o.responses = append(o.responses, m.GetResponses()...)
 	}
@@ -223,6 +224,8 @@ func (r *replica) finishBatch(o *outcome) {
 		r.host.config.Directory.Leads(r.group)
 	}
 	r.deliver(o.responses)
+	r.noteSums(o)
 	r.settle(o.entries, o.results)
+	r.weighEarly()
 	r.reads.release(o.rows.Index)
 }

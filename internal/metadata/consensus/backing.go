@@ -235,11 +235,7 @@ func (r *replica) releaseBacked() {
 			continue
 		}
 		p.stepped = index
-		m := &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(p.from)), To: new(uint64(r.id)), Term: new(r.term)}
-		if r.leads() {
-			*m.Type, m.Index = raftpb.MsgAppResp, &index
-		}
-		r.stepResponse(m)
+		r.stepResponse(r.responseFrom(p.from, index))
 	}
 	if b.heldRead != nil && b.backed.read >= b.round {
 		r.reads.confirm(*b.heldRead, r.seen.Index)

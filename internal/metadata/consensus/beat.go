@@ -15,12 +15,18 @@ import (
 
 // beat holds the requests that wait for the next one. It is under inbox.mu.
 type beat struct {
-	length   time.Duration
+	shortest time.Duration
 	timer    *time.Timer
 	waiting  []func()
 	due      bool
 	last     time.Time
 	lastSize int
+}
+
+// length follows the load. Raft costs by the group and the beat, so the more requests a beat has, the more a longer one saves.
+func (b *beat) length() time.Duration {
+	const requestsPerStep, mostSteps = 32, 2
+	return b.shortest + b.shortest*time.Duration(min(b.lastSize, mostSteps*requestsPerStep))/requestsPerStep
 }
 
 // postOnBeat is post for a request. One that comes after a quiet beat waits for nothing, and nor does one that
@@ -35,7 +41,7 @@ func (in *inbox) postOnBeat(work func(), alone bool) bool {
 	if b.waiting = append(b.waiting, work); len(b.waiting) > 1 {
 		return true
 	}
-	switch wait := b.length - time.Since(b.last); {
+	switch wait := b.length() - time.Since(b.last); {
 	case wait <= 0 || alone && b.lastSize == 1:
 		b.due = true
 		signal(in.wake)
@@ -65,8 +71,8 @@ func (b *beat) takeInto(work []func()) []func() {
 	return work
 }
 
-// announces reports whether an append would only tell a follower of the commit index, which the next append or heartbeat
-// does as well. An empty append also finds out whether earlier ones were lost, so one goes out if heartbeats have overtaken those.
+// announces reports whether an append would only tell a follower of the commit index, and so needs no answer.
+// An empty append also finds out whether earlier answers were lost, so it gets one if heartbeats have overtaken those.
 func (f *follower) announces(m *consensuspb.Message) bool {
 	const overtaken = 3
 	if len(m.Entries) > 0 {
@@ -74,6 +80,19 @@ func (f *follower) announces(m *consensuspb.Message) bool {
 		return false
 	}
 	return m.Index == f.sentThrough && f.heartbeatsSince < overtaken
+}
+
+// hearAnnouncement steps one by itself, so that the answer to leave out is known. To Raft that is a lost message.
+func (r *replica) hearAnnouncement(m *consensuspb.Message) {
+	r.drain()
+	r.step(r.host.loop.raftMessage(m))
+	r.announced = true
+	r.drain()
+	r.announced = false
+}
+
+func isAcknowledgement(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgAppResp && !m.GetReject()
 }
 
 // confirmsOnly reports whether all that waits for a peer are answers to heartbeats. If entries came with those,
@@ -87,10 +106,20 @@ func (box *outbox) confirmsOnly() bool {
 	return true
 }
 
-// answer is a result that its proposer has not been given yet.
-type answer struct {
-	proposal *proposal
-	result   any
+// speak ends a turn. What the callers of Fresh send to peers leaves in one write with Raft's messages, and before the news of any later commit.
+func (l *loop) speak() {
+	if len(l.fresh)+len(l.unsent) == 0 {
+		l.flush()
+		return
+	}
+	l.host.config.Net.Together(func() {
+		for _, rd := range l.fresh {
+			rd.finish(nil)
+		}
+		l.flush()
+	})
+	clear(l.fresh)
+	l.fresh = l.fresh[:0]
 }
 
 // answerAll gives a turn's results, so that those for one gateway leave in one message.
@@ -99,8 +128,8 @@ func (l *loop) answerAll() {
 		return
 	}
 	l.host.config.Net.Together(func() {
-		for _, a := range l.answers {
-			a.proposal.finish(a.result, nil)
+		for _, p := range l.answers {
+			p.finish(p.result, nil)
 		}
 	})
 	clear(l.answers)

@@ -40,7 +40,7 @@ func TestABeatsProposalsShareOneMessageToEachPeer(t *testing.T) {
 	}
 }
 
-func TestALostAppendIsFoundThoughCommitsAreNotAnnounced(t *testing.T) {
+func TestALostAppendIsFoundThoughAnnouncementsAreNotAnswered(t *testing.T) {
 	s := newStage(t, 3, Config{Beat: time.Millisecond}, 1, 2, 3)
 	leader := s.leader(1) // Node 1 campaigns first, but the clocks run, so another may win.
 	a, b := others(leader)
@@ -68,37 +68,10 @@ func TestAGroupDoesNotWaitOutATimeOutForALeaderThatHasDied(t *testing.T) {
 	}
 }
 
-func TestABusyFollowerGathersEntriesUntilTwoQuietTicksHavePassed(t *testing.T) {
-	c := newCluster(t, 3, Config{Tick: time.Hour, Beat: time.Millisecond})
-	c.found(1, 1, 2, 3)
-	c.eventually("node 1 leads", func() bool { return c.status(1, 1).Leader == id(1) })
-	var commit uint64
-	c.eventually("node 2 holds entries back", func() (holds bool) {
-		must(t, c.propose(1, 1, 0))
-		c.inside(2, func(r *replica) {
-			if holds = r.gathered.entries > 1; holds {
-				commit = r.commit
-				r.tick(time.Now())
-				r.tick(time.Now())
-				if r.gathered.mayWait() {
-					t.Error("the entries may still wait")
-				}
-			}
-		})
-		return holds
-	})
-	c.eventually("node 2 applies them", func() bool { return c.status(2, 1).Applied >= commit })
-}
-
 func TestAFollowerThatIsBehindWaitsForNoTickBetweenSmallAndLargeEntries(t *testing.T) {
 	c := newCluster(t, 3, Config{Tick: time.Hour, Beat: time.Millisecond})
 	c.found(1, 1, 2, 3)
 	c.eventually("node 1 leads", func() bool { return c.status(1, 1).Leader == id(1) })
-	c.eventually("node 2 holds entries back", func() (holds bool) {
-		must(t, c.propose(1, 1, 0))
-		c.inside(2, func(r *replica) { holds = r.gathered.entries > 1 })
-		return holds
-	})
 	release := c.hangApplies(2)
 	defer release()
 	for range 4 {

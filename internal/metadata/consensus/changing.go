@@ -69,7 +69,7 @@ func (r *replica) lend(probe, answer *consensuspb.Message) {
 	}
 	entries, err := r.entries.Entries(probe.Index+1, last+1, maxAppendBytes)
 	if err == nil {
-		answer.Index, answer.LogTerm, answer.Entries, answer.Commit = probe.Index, probe.LogTerm, wireEntries(entries), r.commit
+		answer.Index, answer.LogTerm, answer.Entries, answer.Commit = probe.Index, probe.LogTerm, appendEntries(nil, entries), r.commit
 	}
 }
 
@@ -85,7 +85,7 @@ func (r *replica) borrow(m *consensuspb.Message) {
 	if r.leader != 0 || !r.belowFloor() || m.Index != r.last || m.LogTerm != r.lastTerm || m.Entries[len(m.Entries)-1].Term > r.term || !r.takes(m) {
 		return
 	}
-	r.step(raftMessage(&consensuspb.Message{
+	r.step(r.host.loop.raftMessage(&consensuspb.Message{
 		Type: int32(raftpb.MsgApp), From: standIn, To: m.To, Term: r.term, Index: m.Index, LogTerm: m.LogTerm, Entries: m.Entries, Commit: m.Commit,
 	}))
 	_ = r.raft.ForgetLeader() // It cannot fail.

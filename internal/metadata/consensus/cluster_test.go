@@ -33,6 +33,7 @@ type tally struct {
 	total  uint64
 	poison *atomic.Uint64 // the number that this node's machines fail on
 	effort *atomic.Int64  // the nanoseconds that they take for a command
+	sum    *atomic.Uint64 // unless it is 0, results are checked, and have this sum
 }
 
 func (m *tally) Apply(batch *tables.Batch, _ uint64, command []byte) any {
@@ -45,6 +46,9 @@ func (m *tally) Apply(batch *tables.Batch, _ uint64, command []byte) any {
 	batch.Get(key, row)
 	batch.Put(key, &consensuspb.Entry{Term: row.Term + 1, Data: command[8:]})
 	m.total++
+	if sum := m.sum.Load(); sum != 0 {
+		return Checked{Result: number, Sum: sum}
+	}
 	return number
 }
 
@@ -59,6 +63,7 @@ type testNode struct {
 	host   atomic.Pointer[Host] // nil while it is down
 	poison atomic.Uint64
 	effort atomic.Int64
+	sum    atomic.Uint64
 	opens  atomic.Int64 // machines made
 	knows  directory
 }
@@ -144,7 +149,7 @@ func (c *cluster) open(n int) (*Host, error) {
 		node.opens.Add(1)
 		var total consensuspb.Entry
 		rows.Get([]byte(totalKey), &total)
-		return &tally{total: total.Term, poison: &node.poison, effort: &node.effort}, nil
+		return &tally{total: total.Term, poison: &node.poison, effort: &node.effort, sum: &node.sum}, nil
 	}
 	return Open(config)
 }

@@ -77,13 +77,8 @@ type Config struct {
 	MemoryBytes int64
 	// Tick is Raft's unit of time; 0 means 50 ms. A heartbeat is sent every 2, and an election follows 10 to 20 without one.
 	Tick time.Duration
-	// Beat is how long a busy host gathers proposals and fresh reads (beat.go). With 0 nothing waits, nor does news of a commit.
+	// Beat is the least that a busy host gathers proposals and fresh reads for (beat.go). With 0 nothing waits.
 	Beat time.Duration
-	// Seconded says that answers wait for a follower to apply their entries, so news of a commit does not wait for a beat.
-	// That spares each answer up to a beat (journal 60), which was not measured apart. It is off for machines that answer
-	// alone, which would only pay more messages. Turn it on where answers are seconded, as a node does (journal,
-	// bug-new-disputed-rows-are-read).
-	Seconded bool
 	// MaxLogBytes bounds the shared log, but while it is stretched for a follower's snapshot; 0 means 256 MiB.
 	MaxLogBytes int64
 	// MustExist says that a host has been opened here before, so that a blank Dir is a loss and not a beginning.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -65,7 +66,7 @@ func (r *replica) askReadIndex() {
 	// Until an entry of its own term is applied, a leader does not know how far the log is committed.
 	// Raft waits for that by itself, except in a group of one voter.
 	case len(rs.asked) == 0 && r.seen.Term == r.term:
-		rs.asked, rs.waiting = rs.waiting, nil
+		rs.asked, rs.waiting = rs.waiting, rs.asked
 		rs.round++
 		r.quietTicks = 0
 		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, rs.round))
@@ -84,12 +85,17 @@ func (rs *reads) confirm(state raft.ReadState, applied uint64) {
 	for _, rd := range rs.asked {
 		rd.index = state.Index
 	}
-	rs.confirmed, rs.asked = append(rs.confirmed, rs.asked...), nil
+	rs.confirmed, rs.asked = append(rs.confirmed, rs.asked...), slices.Delete(rs.asked, 0, len(rs.asked))
 	rs.release(applied)
 }
 
 func (rs *reads) release(applied uint64) {
-	finishWhile(&rs.confirmed, nil, func(rd *read) bool { return rd.index <= applied })
+	n := 0
+	for ; n < len(rs.confirmed) && rs.confirmed[n].index <= applied; n++ {
+		l := &rs.confirmed[n].replica.host.loop
+		l.fresh = append(l.fresh, rs.confirmed[n])
+	}
+	rs.confirmed = slices.Delete(rs.confirmed, 0, n)
 }
 
 func (rs *reads) expire(now time.Time) {

@@ -47,7 +47,7 @@ func (l *loneHost) open() {
 		FS: l.fs, Dir: "/meta", Net: l.net, Log: slog.New(slog.DiscardHandler), MaxLogBytes: leastMaxLogBytes, Tick: testTick,
 		Recovering: l.recovery,
 		Open: func(uint64, *tables.Reader) (Machine, error) {
-			return &tally{poison: new(atomic.Uint64), effort: new(atomic.Int64)}, nil
+			return &tally{poison: new(atomic.Uint64), effort: new(atomic.Int64), sum: new(atomic.Uint64)}, nil
 		},
 	})
 	must(l.t, err)

@@ -93,7 +93,7 @@ func newHost(config Config, blank bool) *Host {
 		loopDone:  make(chan struct{}),
 	}
 	h.inbox.wake = make(chan struct{}, 1)
-	h.inbox.beat.length = config.Beat
+	h.inbox.beat.shortest = config.Beat
 	h.appliers.ready.L = &h.appliers.mu
 	h.loop = newLoop(h)
 	h.integrity.init(blank)
@@ -282,7 +282,7 @@ func (h *Host) Status(group uint64) (Status, bool) {
 	r.statusMu.Unlock()
 	status.Applied, status.Fed = r.applied.Load(), r.fed.Load()
 	status.Disputed, status.InDoubt = r.digests.saved.Load(), r.digests.disputed.Load()
-	status.Origin = cmp.Or(ReplicaID(r.digests.origin.Load()), status.Self)
+	status.Origin = ReplicaID(r.origin())
 	if status.Stopped = cmp.Or(r.stopped(), h.stopped()); status.Stopped != nil {
 		status.Leader, status.CaughtUp = 0, nil
 	}

@@ -52,6 +52,7 @@ type follower struct {
 	largeAfter, largeUntil uint64
 	// The last entry that was sent, and the heartbeats that it has answered since.
 	sentThrough, heartbeatsSince uint64
+	toldCommit                   uint64 // by the last append
 }
 
 func (r *replica) follower(id ReplicaID) *follower {
@@ -161,12 +162,14 @@ func (r *replica) sleep() {
 	delete(r.host.loop.awake, r)
 }
 
-func (r *replica) busy() bool { return len(r.waiting)+len(r.proposed) > 0 || r.reads.pending() }
+func (r *replica) busy() bool {
+	return len(r.waiting)+len(r.proposed)+len(r.checks.held) > 0 || r.reads.pending()
+}
 
 func (r *replica) tick(now time.Time) {
-	r.gathered.pace /= 2
 	r.tickLag()
 	r.expireProposed(now)
+	r.tickChecks(now)
 	r.reads.expire(now)
 	if r.tickStanding(); r.barred.Load() {
 		return

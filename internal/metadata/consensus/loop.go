@@ -4,6 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
 
@@ -49,6 +51,7 @@ func (in *inbox) take(spare []func(), last bool) (work []func(), suspects map[ui
 type loop struct {
 	host     *Host
 	ticks    uint64
+	now      time.Time             // when the turn began
 	awake    map[*replica]struct{} // only these are ticked
 	marked   []*replica
 	peers    map[transport.Peer]*peer
@@ -59,7 +62,15 @@ type loop struct {
 	sending    int // snapshots on their way out
 	// syncing says that this turn has given the log something that is waited for.
 	syncing bool
-	answers []answer
+	// These are answered at the end of the turn.
+	answers []*proposal
+	fresh   []*read
+	// unsavedCommits are the replicas whose commit index the log may not have been given.
+	unsavedCommits []*replica
+
+	outgoing  outgoing
+	heard     slab[raftpb.Message]
+	responses slab[response]
 
 	appends, noRoom wait
 	catchUp         catchUp
@@ -87,7 +98,7 @@ func (l *loop) run() {
 		case <-h.ctx.Done():
 		}
 		work, suspects := h.inbox.take(spare, false)
-		l.catchUp = catchUp{}
+		l.catchUp, l.now = catchUp{}, time.Now()
 		for _, do := range work {
 			do()
 		}
@@ -99,7 +110,7 @@ func (l *loop) run() {
 			l.tick()
 			l.advance()
 		}
-		l.flush()
+		l.speak()
 		if l.syncing || tick {
 			l.syncing = false
 			h.log.Wake()
@@ -141,12 +152,15 @@ func (l *loop) tick() {
 	}
 	l.host.stretch.tickedAt.Store(&now)
 	l.tickPeers()
+	l.saveCommits()
+	l.heard = nil // It keeps entries alive.
 }
 
 // end answers everything that is still waiting.
 func (l *loop) end() {
 	h := l.host
 	work, _ := h.inbox.take(nil, true)
+	l.saveCommits()
 	for _, r := range h.allReplicas() {
 		r.stop(h.stopped())
 	}
@@ -154,7 +168,8 @@ func (l *loop) end() {
 		do()
 	}
 	l.syncing = false
-	l.flush()
+	l.speak()
+	l.answerAll()
 	h.log.Wake()
 	h.appliers.close()
 	close(h.loopDone)

@@ -51,9 +51,7 @@ func (h *Host) Mark(group, index uint64, wantsRows bool) *Mark {
 	case len(r.marks.waiting) >= maxMarks:
 		m.end(errs.New(errs.Overloaded, "too many requests wait for this replica to apply its log"))
 	default:
-		if r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(index), m); len(r.marks.waiting) == 1 {
-			h.inbox.post(func() { r.do(func() {}) }) // The entry may have been gathered.
-		}
+		r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(index), m)
 	}
 	return m
 }
@@ -110,12 +108,6 @@ func (ms *marks) remove(m *Mark) bool {
 		ms.waiting = slices.Delete(ms.waiting, at, at+1)
 	}
 	return at >= 0
-}
-
-func (ms *marks) any() bool {
-	ms.mu.Lock()
-	defer ms.mu.Unlock()
-	return len(ms.waiting) > 0
 }
 
 func (ms *marks) wantRowsAt(index uint64) bool {

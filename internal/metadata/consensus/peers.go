@@ -96,16 +96,10 @@ func (r *replica) send(m *raftpb.Message) {
 	if r.overtaken() {
 		return
 	}
-	out := &consensuspb.Message{
-		Group: r.group, From: uint64(r.id), To: m.GetTo(), Type: int32(m.GetType()),
-		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
-		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.GetContext(),
-		Idle: m.GetType() == raftpb.MsgHeartbeat && r.lulling() && m.GetCommit() == r.last ||
-			m.GetType() == raftpb.MsgHeartbeatResp && r.idle,
-	}
-	if len(m.GetEntries()) > 0 {
-		out.Entries = wireEntries(m.GetEntries())
-	}
+	out := r.newMessage(ReplicaID(m.GetTo()))
+	out.Type, out.Term, out.LogTerm, out.Index, out.Commit = int32(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit()
+	out.Reject, out.RejectHint, out.Context, out.Entries = m.GetReject(), m.GetRejectHint(), m.GetContext(), appendEntries(out.Entries, m.GetEntries())
+	out.Idle = m.GetType() == raftpb.MsgHeartbeat && r.lulling() && m.GetCommit() == r.last || m.GetType() == raftpb.MsgHeartbeatResp && r.idle
 	if m.GetType() == raftpb.MsgHeartbeat {
 		out.Context = r.echoFor(out.Context)
 	}
@@ -123,15 +117,6 @@ func (r *replica) send(m *raftpb.Message) {
 	r.host.loop.enqueue(out, f)
 }
 
-func wireEntries(from []*raftpb.Entry) []*consensuspb.Entry {
-	entries, out := make([]consensuspb.Entry, len(from)), make([]*consensuspb.Entry, len(from))
-	for i, e := range from {
-		entries[i].Term, entries[i].Type, entries[i].Data = e.GetTerm(), int32(e.GetType()), e.GetData()
-		out[i] = &entries[i]
-	}
-	return out
-}
-
 // enqueue adds a message to this turn's batch. f is the receiver if the message is an append.
 func (l *loop) enqueue(m *consensuspb.Message, f *follower) {
 	p := l.peer(ReplicaID(m.To).Peer())
@@ -139,8 +124,14 @@ func (l *loop) enqueue(m *consensuspb.Message, f *follower) {
 	for _, e := range m.Entries {
 		bytes += entryBytes + len(e.Data)
 	}
-	if f != nil && (f.repeats(m.Index, bytes, l.ticks) || l.host.config.Beat > 0 && !l.host.config.Seconded && f.announces(m)) {
-		return
+	if f != nil {
+		if f.repeats(m.Index, bytes, l.ticks) {
+			return
+		}
+		if m.Announcement = l.host.config.Beat > 0 && f.announces(m); m.Announcement && m.Commit == f.toldCommit {
+			return
+		}
+		f.toldCommit = m.Commit
 	}
 	box, lane := &p.control, transport.Control
 	// Once a follower's appends take the other lane they keep to it until it has them all, or they would overtake each other.
@@ -184,7 +175,9 @@ func (l *loop) flush() {
 		l.post(p, transport.Control, &p.control)
 		l.post(p, transport.Calls, &p.bulk)
 	}
-	l.unsent = held
+	if l.unsent = held; len(held) == 0 {
+		l.outgoing.reuse()
+	}
 	l.flushNotes()
 }
 
@@ -205,8 +198,8 @@ func (h *Host) receive(from transport.Peer, request []byte, reply transport.Repl
 		reply(transport.Raw(nil), nil)
 	}
 	defer recycle.Put(request)
-	batch := &consensuspb.Batch{}
-	if err := batch.UnmarshalVT(request); err != nil || batch.Format != wireFormat {
+	batch, err := decodeBatch(request)
+	if err != nil || batch.Format != wireFormat {
 		h.config.Log.Warn("a peer sent Raft messages that cannot be read", "node", from.Node, "format", batch.Format, "error", err)
 		return
 	}
@@ -253,7 +246,11 @@ func (r *replica) recall(from transport.Peer) {
 }
 
 func (r *replica) hear(m *consensuspb.Message) {
-	if r.recoverIfOvertaken(); r.screen(m) {
+	if r.recoverIfOvertaken(); m.Sums != nil {
+		r.hearSums(ReplicaID(m.From), m.Sums)
+		return
+	}
+	if r.screen(m) {
 		return
 	}
 	kind, from := raftpb.MessageType(m.Type), ReplicaID(m.From)
@@ -279,7 +276,7 @@ func (r *replica) hear(m *consensuspb.Message) {
 			r.rouse()
 		}
 		r.resetIfForgetful(m)
-		if response := raftMessage(m); !r.withholds(response, r.host.loop.peer(from.Peer()).start) {
+		if response := r.host.loop.raftMessage(m); !r.withholds(response, r.host.loop.peer(from.Peer()).start) {
 			r.stepResponse(response)
 		}
 	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:
@@ -287,7 +284,7 @@ func (r *replica) hear(m *consensuspb.Message) {
 		if r.quietTicks = 0; kind == raftpb.MsgPreVote && r.keepsTurn(m) {
 			return
 		}
-		if vote := raftMessage(m); !r.withholds(vote, r.host.loop.peer(from.Peer()).start) {
+		if vote := r.host.loop.raftMessage(m); !r.withholds(vote, r.host.loop.peer(from.Peer()).start) {
 			r.step(vote)
 		}
 		r.hearCommit(m)
@@ -303,7 +300,7 @@ func (f *follower) heard(m *consensuspb.Message) {
 
 func (r *replica) hearLeader(m *consensuspb.Message) {
 	if m.Term < r.term {
-		r.step(raftMessage(m)) // Raft tells it of the newer term.
+		r.step(r.host.loop.raftMessage(m)) // Raft tells it of the newer term.
 		return
 	}
 	r.wake()
@@ -315,7 +312,11 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow {
 		r.offeredTerm = m.Term + 1
 	}
-	r.step(raftMessage(m))
+	if m.Announcement {
+		r.hearAnnouncement(m)
+		return
+	}
+	r.step(r.host.loop.raftMessage(m))
 	if m.Idle && !r.busy() {
 		r.sleep()
 	}
@@ -343,16 +344,4 @@ func (r *replica) takes(m *consensuspb.Message) bool {
 	}
 	h.loop.takenBytes += bytes
 	return true
-}
-
-func raftMessage(m *consensuspb.Message) *raftpb.Message {
-	out := &raftpb.Message{
-		Type: (*raftpb.MessageType)(&m.Type), From: &m.From, To: &m.To, Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index,
-		Commit: &m.Commit, Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context,
-		Entries: make([]*raftpb.Entry, len(m.Entries)),
-	}
-	for i, e := range m.Entries {
-		out.Entries[i] = &raftpb.Entry{Index: new(m.Index + 1 + uint64(i)), Term: &e.Term, Type: (*raftpb.EntryType)(&e.Type), Data: e.Data}
-	}
-	return out
 }

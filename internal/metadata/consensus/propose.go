@@ -72,6 +72,9 @@ type proposal struct {
 	deadline    time.Time
 	grace       time.Duration // added to the deadline once it has an entry
 	term, index uint64        // of its entry, once it has one
+	result      any           // once that is applied
+	checked     bool
+	verdicts
 }
 
 func (p *proposal) finish(result any, err error) {
@@ -85,11 +88,16 @@ func (p *proposal) finish(result any, err error) {
 // With errs.Unknown the command may yet commit. With any other error (*NotLeader, ErrNoGroup, errs.Overloaded,
 // errs.Full, errs.Unavailable, errs.Invalid) it never will. Commands from one goroutine enter the log in order.
 func (h *Host) Propose(group uint64, command []byte, done func(result any, err error)) {
-	if len(command) == 0 || len(command) > MaxCommandBytes {
-		done(nil, errs.New(errs.Invalid, "a command must have 1 to %d bytes, not %d", MaxCommandBytes, len(command)))
+	h.propose(group, &proposal{data: command, done: done})
+}
+
+func (h *Host) propose(group uint64, p *proposal) {
+	if len(p.data) == 0 || len(p.data) > MaxCommandBytes {
+		p.done(nil, errs.New(errs.Invalid, "a command must have 1 to %d bytes, not %d", MaxCommandBytes, len(p.data)))
 		return
 	}
-	h.submit(group, &proposal{kind: raftpb.EntryNormal, data: command, done: done, grace: loggedWait})
+	p.kind, p.grace = raftpb.EntryNormal, loggedWait
+	h.submit(group, p)
 }
 
 func (h *Host) submit(group uint64, p *proposal) {
@@ -201,13 +209,22 @@ func (r *replica) settle(entries []*raftpb.Entry, results []any) {
 		if p.index > last.GetIndex() && p.term >= last.GetTerm() {
 			return
 		}
-		r.proposed[0], r.proposed = nil, r.proposed[1:]
+		r.proposed = dropFirst(r.proposed)
 		if p.index <= last.GetIndex() && entries[p.index-first].GetTerm() == p.term {
-			r.host.loop.answers = append(r.host.loop.answers, answer{p, results[p.index-first]})
+			p.result = results[p.index-first]
+			r.answerOrHold(p)
 		} else {
 			p.finish(nil, r.notLeader())
 		}
 	}
+}
+
+// dropFirst keeps the room of a queue that becomes empty, as most do in each beat.
+func dropFirst[T any](queue []T) []T {
+	if clear(queue[:1]); len(queue) == 1 {
+		return queue[:0]
+	}
+	return queue[1:]
 }
 
 func (r *replica) hurryProposed() {

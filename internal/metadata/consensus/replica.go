@@ -64,11 +64,14 @@ type replica struct {
 	last         uint64 // the index of the last entry, synced or not
 	lastTerm     uint64
 	logWhole     bool // these are known, and nothing shows that the log has forgotten more
+	announced    bool // what Raft has ready follows from an announcement alone
+	// unsavedCommit is a state that differs from the log's only in the commit index, or is empty.
+	unsavedCommit raftlog.Append
 
 	waiting   []*proposal // not yet in the log
 	proposed  []*proposal // in the log, in order
 	reads     reads
-	gathered  gathered
+	checks    crossCheck
 	followers map[ReplicaID]*follower
 	caughtUp  []ReplicaID
 	unaided   bool
@@ -219,10 +222,10 @@ func (r *replica) stop(reason error) {
 	delete(r.host.loop.awake, r)
 	r.wanted.Store(0)
 	r.refuseWaiting(reason)
-	for _, p := range r.proposed {
+	for _, p := range slices.Concat(r.checks.held, r.proposed) {
 		p.finish(nil, errs.New(errs.Unknown, "the command was proposed, but %v", reason))
 	}
-	r.proposed = nil
+	r.proposed, r.checks = nil, crossCheck{}
 	r.reads.failAll(reason)
 	r.marks.failAll(reason)
 	r.cancelSnapshots()
@@ -238,7 +241,6 @@ func (r *replica) advance() {
 	r.propose()
 	r.askReadIndex()
 	r.drain()
-	r.applyGathered()
 	r.dropFloorIfReached()
 	r.publish()
 }
@@ -258,9 +260,10 @@ func (r *replica) drain() {
 				// votes alone, and then lost power, could lead the same term twice with different entries.
 				candidacy = append(candidacy, m)
 			case raftpb.MsgStorageAppend: // It follows all the messages to peers.
-				r.persist(m, append(candidacy, m.GetResponses()...))
+				r.persist(m, slices.Insert(m.GetResponses(), 0, candidacy...))
 			case raftpb.MsgStorageApply:
-				r.gathered.add(m)
+				r.applies.begin(r.host.loop.ticks)
+				r.host.appliers.add(r, m)
 			case raftpb.MsgSnap:
 				r.sendSnapshot(m)
 			default:
@@ -334,51 +337,6 @@ func (r *replica) notLeader() error {
 		return &NotLeader{}
 	}
 	return &NotLeader{Leader: r.leader}
-}
-
-// persist sends Raft's responses only once what they vouch for is durable. Meanwhile the loop goes on,
-// so a leader's entries travel while it syncs.
-func (r *replica) persist(m *raftpb.Message, responses []*raftpb.Message) {
-	a := raftlog.Append{Group: r.group, Entries: m.GetEntries(), Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
-	ballot, start := r.beginBallot(a), r.start
-	// Nobody could remind a lone voter of what an image of its log lacks, so it commits nothing beyond the noted end.
-	lone := len(a.Entries) > 0 && len(r.seen.Voters) == 1 && r.seen.Voters[0] == uint64(r.id)
-	r.host.loop.appends.begin(r.host.loop.ticks)
-	// A commit index alone is waited for by no one, and goes with the next write.
-	r.host.loop.syncing = r.host.loop.syncing || ballot || len(a.Entries)+len(responses) > 0
-	r.host.log.Queue(a, func(err error) {
-		if err == nil && lone {
-			r.host.noteEnd()
-		}
-		r.host.appended.Add(1)
-		if ballot {
-			r.unsyncedBallots.Add(-1)
-		}
-		// An error means that the host has failed or is closing, which stops the replica.
-		if err == nil && len(responses) > 0 {
-			r.host.inbox.add(func() { r.do(func() { r.deliverFrom(start, responses) }) })
-		}
-	})
-}
-
-// deliverFrom keeps back the promises of a start that has been overtaken since.
-func (r *replica) deliverFrom(start uint64, responses []*raftpb.Message) {
-	if start != r.start {
-		responses = slices.DeleteFunc(responses, func(m *raftpb.Message) bool { return m.GetTo() != uint64(r.id) })
-	}
-	r.deliver(responses)
-}
-
-func (r *replica) deliver(responses []*raftpb.Message) {
-	for _, m := range responses {
-		switch to := m.GetTo(); {
-		case to == standIn:
-		case to != uint64(r.id):
-			r.send(m)
-		case !r.withholds(m, r.start):
-			r.step(m)
-		}
-	}
 }
 
 // step ignores Raft's only complaint here, which is of a response from one who is no longer a member.

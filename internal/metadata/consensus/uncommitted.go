@@ -39,7 +39,8 @@ func (r *replica) countUncommitted(entries []*raftpb.Entry) {
 		u.add(len(e.GetData()))
 	}
 	for ; u.after < r.commit; u.after++ {
-		u.sizes, u.bytes = u.sizes[1:], u.bytes-u.sizes[0]
+		u.bytes -= u.sizes[0]
+		u.sizes = dropFirst(u.sizes)
 	}
 	r.host.uncommittedBytes.Add(u.bytes - before)
 }

@@ -177,7 +177,7 @@ func (s *Server) advance(r *replica, endings []*pb.EndLease) {
 		endings = endings[len(first):]
 		propose(first, func(result any, err error) {
 			r.advancing.Store(false)
-			if err == nil && (result.(appliedEntry).result.More || r.now().Urgent) {
+			if err == nil && (result.(*pb.Result).More || r.now().Urgent) {
 				s.prompt(r)
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -33,7 +34,7 @@ type replica struct {
 	// removing is set once the ticks have found it sealed.
 	removing bool
 	pieces   pieceSize
-	results  recentResults
+	sums     summer
 	oldTimes namespace.OldTimes
 
 	mu       sync.Mutex
@@ -62,7 +63,7 @@ func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
 	if r.machine.AppliedPiece() {
 		r.pieces.took(began)
 	}
-	return appliedEntry{result, r.results.add(index, sumOfResult(result), route.SumOf(r.machine.Trouble()))}
+	return consensus.Checked{Result: result, Sum: r.sums.ofResult(result), StateSum: r.sums.ofTrouble(r.machine.Trouble())}
 }
 
 func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }

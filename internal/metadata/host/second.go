@@ -1,16 +1,13 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/metapb"
@@ -19,62 +16,20 @@ import (
 
 // A replica's rows can go wrong under a good checksum, by a fault of memory or of the code. No checksum of a row shows one that is
 // missing, or that was wrong when it was made. So a leader gives a command's result, or the answer to a client's read, only once
-// another voter has come to the same from its own rows, at the same entry. This file has the results, second_query.go the reads,
+// another voter has come to the same from its own rows, at the same entry. Consensus compares the results, second_query.go the reads,
 // and second_map.go the root's map.
 
 const (
-	// secondWait outlasts a slow sync and a slow piece, and ends before the caller's search does.
-	secondWait = 6500 * time.Millisecond
-	// unaidedWait is what the voters have all the same, when none seems to be in a state to answer.
-	unaidedWait = 250 * time.Millisecond
+	secondWait, unaidedWait = consensus.CheckWait, consensus.UnaidedWait
 	// A larger query takes the lane for calls, so that it holds no heartbeat up.
 	maxControlQueryBytes = 4 << 10
 )
 
-// appliedEntry is what a replica gives the proposer of an entry.
-type appliedEntry struct {
-	result *pb.Result
-	resultSum
-}
+// summer hashes what a replica's applier comes to. The generated encoding is canonical for it, since a result holds no map.
+type summer struct{ buffer []byte }
 
-func (e appliedEntry) split() (any, resultSum) { return e.result, e.resultSum }
-
-type resultSum struct {
-	index, sum uint64
-	// trouble is the hash of a namespace's Trouble after the entry.
-	trouble uint64
-	at      time.Time
-}
-
-// recentResults are those that a leader may still ask about, oldest first.
-type recentResults struct {
-	mu   sync.Mutex
-	sums []resultSum
-}
-
-func (rs *recentResults) add(index, sum, trouble uint64) resultSum {
-	made := resultSum{index, sum, trouble, time.Now()}
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	for len(rs.sums) > 0 && made.at.Sub(rs.sums[0].at) > route.SlowTimeout {
-		rs.sums = rs.sums[1:]
-	}
-	rs.sums = append(rs.sums, made)
-	return made
-}
-
-func (rs *recentResults) find(index uint64) (made resultSum, found bool) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	at, found := slices.BinarySearchFunc(rs.sums, index, func(made resultSum, index uint64) int { return cmp.Compare(made.index, index) })
-	if !found {
-		return resultSum{}, false
-	}
-	return rs.sums[at], true
-}
-
-// sumOfResult leaves out a header's counts. Nobody acts on those, and while they differed no lease could be had.
-func sumOfResult(result *pb.Result) uint64 {
+// ofResult leaves out a header's counts. Nobody acts on those, and while they differed no lease could be had.
+func (s *summer) ofResult(result *pb.Result) uint64 {
 	if result.GetHeader() != nil || result.GetReserved().GetHeader() != nil {
 		result = result.CloneVT()
 		for _, each := range []*pb.Result{result, result.Reserved} {
@@ -83,7 +38,25 @@ func sumOfResult(result *pb.Result) uint64 {
 			}
 		}
 	}
-	return route.SumOf(result)
+	encoded := s.room(result.SizeVT())
+	_, _ = result.MarshalToSizedBufferVT(encoded) // As in route.Encode, it cannot fail.
+	return xxh3.Hash(encoded)
+}
+
+// ofTrouble is compared too, since a leader whose rows show no trouble would never count its packs.
+func (s *summer) ofTrouble(trouble *pb.Header) uint64 {
+	encoded := s.room(trouble.SizeVT())
+	_, _ = trouble.MarshalToSizedBufferVT(encoded) // Likewise.
+	return xxh3.Hash(encoded)
+}
+
+func (s *summer) room(bytes int) []byte {
+	const keptBytes = 16 << 10
+	if bytes > keptBytes {
+		return make([]byte, bytes)
+	}
+	s.buffer = slices.Grow(s.buffer[:0], bytes)
+	return s.buffer[:bytes]
 }
 
 // move puts a motion to the other voters. heard is called once for each, with nil if it has
@@ -121,64 +94,7 @@ func (s *Server) mayAnswerAlone(group uint64) bool {
 	return status.Unaided && !status.InDoubt && status.Stopped == nil
 }
 
-// secondResult returns what to call in place of done. A result that nobody seconds is in doubt, since its entry is applied.
-func (s *Server) secondResult(group uint64, done func(any, error)) func(any, error) {
-	return func(entry any, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		result, mine := entry.(interface{ split() (any, resultSum) }).split()
-		status, _ := s.host.Status(group)
-		others := int32(len(otherVoters(status)))
-		if others == 0 {
-			done(result, nil)
-			return
-		}
-		var ended, differed atomic.Bool
-		var failed atomic.Int32
-		give := func() {
-			if !ended.Swap(true) {
-				done(result, nil)
-			}
-		}
-		giveIfAlone := func() {
-			if !differed.Load() && s.mayAnswerAlone(group) {
-				give()
-			}
-		}
-		if status.Unaided {
-			time.AfterFunc(unaidedWait, giveIfAlone)
-		}
-		s.move(status, &metapb.Motion{Group: group, Index: mine.index}, func(opinion *metapb.Opinion) {
-			if opinion != nil && opinion.Sum == mine.sum {
-				// A leader whose rows show no trouble would never count its packs.
-				if give(); opinion.TroubleSum != mine.trouble {
-					s.differs(group, mine.index)
-				}
-				return
-			}
-			if opinion != nil {
-				differed.Store(true)
-				s.differs(group, mine.index)
-			}
-			if failed.Add(1) < others {
-				return
-			}
-			if giveIfAlone(); !ended.Swap(true) {
-				done(nil, errs.New(errs.Unknown, "the command was applied, but no other replica has confirmed its result"))
-			}
-		})
-	}
-}
-
-// differs has the rows compared, which stops the replica that is wrong.
-func (s *Server) differs(group, index uint64) {
-	if status, _ := s.host.Status(group); !status.InDoubt {
-		s.log.Warn("another replica gives another answer", "group", group, "entry", index)
-	}
-	s.host.CompareSoon(group)
-}
+func (s *Server) differs(group, index uint64) { s.host.Differs(group, index) }
 
 func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Reply) {
 	if reply == nil {
@@ -200,11 +116,9 @@ func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Rep
 	go func() {
 		ctx, cancel := context.WithTimeout(s.ctx, secondWait)
 		defer cancel()
-		opine := s.opineOnResult
+		opine := s.opineOnMap
 		if len(motion.Query) > 0 {
 			opine = s.opineOnQuery
-		} else if motion.MapSince != nil {
-			opine = s.opineOnMap
 		}
 		if opinion, err := opine(ctx, motion, mark); err != nil {
 			reply(nil, errs.From(err, errs.Unavailable))
@@ -212,20 +126,4 @@ func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Rep
 			reply(opinion, nil)
 		}
 	}()
-}
-
-func (s *Server) opineOnResult(ctx context.Context, motion *metapb.Motion, mark *consensus.Mark) (*metapb.Opinion, error) {
-	if err := mark.Wait(ctx); err != nil {
-		return nil, err
-	}
-	results := &recentResults{}
-	if motion.Group == cluster.RootGroup {
-		results = &s.root.results
-	} else if r := s.replica(motion.Group); r != nil {
-		results = &r.results
-	}
-	if made, found := results.find(motion.Index); found {
-		return &metapb.Opinion{Sum: made.sum, TroubleSum: made.trouble}, nil
-	}
-	return nil, errs.New(errs.Unavailable, "this replica no longer has the result of entry %d", motion.Index)
 }

@@ -38,8 +38,7 @@ type mapFrom struct {
 
 // rootMaps is what this node's replica of the root has come to, and how much of that is seconded.
 type rootMaps struct {
-	results recentResults
-	wake    chan struct{}
+	wake chan struct{}
 
 	mu     sync.Mutex
 	recent []mapFrom // oldest first
@@ -60,14 +59,6 @@ type rootReplica struct {
 	commanded uint64
 	onlyVoter bool
 }
-
-// rootEntry is the root's appliedEntry.
-type rootEntry struct {
-	*clusterpb.Result
-	resultSum
-}
-
-func (e rootEntry) split() (any, resultSum) { return e.Result, e.resultSum }
 
 func (s *Server) openRoot(rows *tables.Reader) (consensus.Machine, error) {
 	machine, err := cluster.Open(rows)
@@ -95,7 +86,7 @@ func (r *rootReplica) Apply(batch *tables.Batch, index uint64, command []byte) a
 	if r.commanded = index; r.machine.Map() != before {
 		r.made = append(r.made[max(0, len(r.made)+1-keptMaps):], mapFrom{r.machine.Map(), index})
 	}
-	return rootEntry{result, r.server.root.results.add(index, route.SumOf(result), 0)}
+	return consensus.Checked{Result: result, Sum: route.SumOf(result)}
 }
 
 func (r *rootReplica) Finish(batch *tables.Batch) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -171,4 +173,18 @@ func TestTheLastReplicaInAnOutageServesWhatItsRowsSay(t *testing.T) {
 			g.t.Errorf("a file that the last replica has gave %v", answer)
 		}
 	})
+}
+
+// The generated code writes a map in any order, so equal results would get different sums.
+func TestAResultHoldsNoMap(t *testing.T) {
+	seen := map[protoreflect.FullName]bool{}
+	for left := []protoreflect.MessageDescriptor{new(pb.Result).ProtoReflect().Descriptor()}; len(left) > 0; left = left[1:] {
+		for i := range left[0].Fields().Len() {
+			if field := left[0].Fields().Get(i); field.IsMap() {
+				t.Errorf("%s is a map", field.FullName())
+			} else if inner := field.Message(); inner != nil && !seen[inner.FullName()] {
+				seen[inner.FullName()], left = true, append(left, inner)
+			}
+		}
+	}
 }

@@ -109,7 +109,7 @@ func Open(c Config) (*Server, error) {
 	host, err := consensus.Open(consensus.Config{
 		Outage: s.stopClock,
 		FS:     c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
-		Heal: true, Seconded: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(), MemoryBytes: c.MemoryBytes,
+		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(), MemoryBytes: c.MemoryBytes,
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})
 	if err != nil {
@@ -234,7 +234,6 @@ func (s *Server) propose(c call) {
 		c.refuse(consensus.ErrNoGroup)
 		return
 	}
-	done = s.secondResult(c.Group, done)
 	// A replica that does not lead must say who does, whatever its own disk and rows have.
 	if err := cmp.Or(s.admitToRoom(c.Group, c.Body), r.machine.Admit(c.Body)); err != nil {
 		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {
@@ -256,7 +255,7 @@ func (s *Server) propose(c call) {
 	r.stamping.Lock()
 	defer r.stamping.Unlock()
 	entry := r.stamp(c.Body)
-	s.host.Propose(c.Group, entry, done)
+	s.host.ProposeChecked(c.Group, entry, done)
 }
 
 func (s *Server) proposeToRoot(body []byte, done func(any, error)) {
@@ -269,5 +268,5 @@ func (s *Server) proposeToRoot(body []byte, done func(any, error)) {
 		done(nil, errs.New(errs.Invalid, "the root cannot read the command: %v", err))
 		return
 	}
-	s.host.Propose(cluster.RootGroup, body, s.secondResult(cluster.RootGroup, done))
+	s.host.ProposeChecked(cluster.RootGroup, body, done)
 }

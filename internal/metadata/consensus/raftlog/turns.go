@@ -34,6 +34,23 @@ func (t *turns) add(r request) {
 	heap.Push(&t.waiting, &turn{request: r, due: due, arrival: t.arrivals})
 }
 
+// nextFrame takes new requests, and returns in their place those that share the next frame. As a rule that is all of them.
+func (t *turns) nextFrame(requests []request, maxBytes int64) []request {
+	fit, bytes := t.empty(), int64(0)
+	for i := range requests {
+		bytes += requests[i].bytes
+		fit = fit && bytes <= maxBytes && requests[i].alone == nil
+	}
+	if fit {
+		return requests
+	}
+	for _, r := range requests {
+		t.add(r)
+	}
+	clear(requests)
+	return t.takeFrame(requests[:0], maxBytes)
+}
+
 // takeFrame appends the requests that share the next frame to an empty slice. Only a single one may exceed maxBytes.
 func (t *turns) takeFrame(frame []request, maxBytes int64) []request {
 	for bytes := int64(0); !t.empty(); {

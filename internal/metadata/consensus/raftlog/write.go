@@ -48,11 +48,7 @@ func (l *Log) writeLoop() {
 		l.queueMu.Lock()
 		requests, l.queue = l.queue, requests[:0]
 		l.queueMu.Unlock()
-		for _, r := range requests {
-			waiting.add(r)
-		}
-		clear(requests)
-		if requests = waiting.takeFrame(requests[:0], l.config.SegmentBytes/4); len(requests) > 0 {
+		if requests = waiting.nextFrame(requests, l.config.SegmentBytes/4); len(requests) > 0 {
 			err := l.unlessFailed(func() error { return l.serve(requests) })
 			for _, r := range requests {
 				l.queuedBytes.Add(-r.bytes)
