@@ -25,7 +25,7 @@ const (
 	maxControlQueryBytes = 4 << 10
 )
 
-// summer hashes what a replica's applier comes to. The generated encoding is canonical for it, since a result holds no map.
+// summer hashes what a replica's applier comes to. The generated encoding is canonical for all that holds no map.
 type summer struct{ buffer []byte }
 
 // ofResult leaves out a header's counts. Nobody acts on those, and while they differed no lease could be had.
@@ -38,9 +38,16 @@ func (s *summer) ofResult(result *pb.Result) uint64 {
 			}
 		}
 	}
+	if mayHoldMap(result) {
+		return route.SumOf(result)
+	}
 	encoded := s.room(result.SizeVT())
 	_, _ = result.MarshalToSizedBufferVT(encoded) // As in route.Encode, it cannot fail.
 	return xxh3.Hash(encoded)
+}
+
+func mayHoldMap(result *pb.Result) bool {
+	return result != nil && (result.Lease.GetTransaction() != nil || mayHoldMap(result.Reserved) || slices.ContainsFunc(result.Results, mayHoldMap))
 }
 
 // ofTrouble is compared too, since a leader whose rows show no trouble would never count its packs.

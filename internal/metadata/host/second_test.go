@@ -176,13 +176,14 @@ func TestTheLastReplicaInAnOutageServesWhatItsRowsSay(t *testing.T) {
 }
 
 // The generated code writes a map in any order, so equal results would get different sums.
-func TestAResultHoldsNoMap(t *testing.T) {
+func TestAResultHoldsNoMapButInATransaction(t *testing.T) {
 	seen := map[protoreflect.FullName]bool{}
+	transaction := new(pb.Lease).ProtoReflect().Descriptor().Fields().ByName("transaction")
 	for left := []protoreflect.MessageDescriptor{new(pb.Result).ProtoReflect().Descriptor()}; len(left) > 0; left = left[1:] {
 		for i := range left[0].Fields().Len() {
 			if field := left[0].Fields().Get(i); field.IsMap() {
 				t.Errorf("%s is a map", field.FullName())
-			} else if inner := field.Message(); inner != nil && !seen[inner.FullName()] {
+			} else if inner := field.Message(); inner != nil && field != transaction && !seen[inner.FullName()] {
 				seen[inner.FullName()], left = true, append(left, inner)
 			}
 		}
