@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -17,14 +18,16 @@ import (
 // maxMarks is as many requests as a leader has in flight for a group.
 const maxMarks = maxRequestsInFlight / 2
 
-// Mark waits for a replica to apply an entry. End it with Wait or Rows, once.
+// Mark waits for a replica to apply an entry. End it with Wait, once.
 type Mark struct {
-	replica   *replica
-	index     uint64
-	wantsRows bool
-	reached   chan struct{}
-	rows      *tables.Reader
-	err       error
+	replica *replica
+	index   uint64
+	// These two are for ViewAt.
+	viewed func(*tables.Reader, error)
+	expiry *time.Timer
+
+	reached chan struct{}
+	err     error
 }
 
 // marks are those of a replica that wait, in the order of their entries. They are for any goroutine.
@@ -33,36 +36,66 @@ type marks struct {
 	waiting []*Mark
 }
 
-// Mark never blocks. With wantsRows, a batch ends at the entry unless it is past that already.
-func (h *Host) Mark(group, index uint64, wantsRows bool) *Mark {
-	r, err := h.running(group)
-	m := &Mark{replica: r, index: index, wantsRows: wantsRows, reached: make(chan struct{})}
-	if err != nil {
+// Mark never blocks.
+func (h *Host) Mark(group, index uint64) *Mark {
+	m := &Mark{index: index, reached: make(chan struct{})}
+	if waits, err := h.set(m, group, 0); !waits {
 		m.end(err)
-		return m
-	}
-	r.marks.mu.Lock()
-	defer r.marks.mu.Unlock()
-	switch {
-	case r.stopped() != nil:
-		m.end(r.stopped())
-	case r.applied.Load() >= index:
-		m.end(nil)
-	case len(r.marks.waiting) >= maxMarks:
-		m.end(errs.New(errs.Overloaded, "too many requests wait for this replica to apply its log"))
-	default:
-		r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(index), m)
 	}
 	return m
 }
 
-func (m *Mark) end(err error) {
-	if m.err = err; err == nil && m.wantsRows {
-		if m.err = m.replica.barredError(); m.err == nil {
-			m.rows, m.err = m.replica.host.view(m.replica)
-		}
+// ViewAt calls `viewed` once, with the rows just after an entry, or as they are if that is past already. It fails if the entry is not
+// applied in time. `viewed` must not block, and the rows are its to close.
+func (h *Host) ViewAt(group, index uint64, timeout time.Duration, viewed func(*tables.Reader, error)) {
+	m := &Mark{index: index, viewed: viewed}
+	if waits, err := h.set(m, group, timeout); !waits {
+		m.end(err)
 	}
-	close(m.reached)
+}
+
+func (h *Host) set(m *Mark, group uint64, timeout time.Duration) (waits bool, err error) {
+	r, err := h.running(group)
+	if m.replica = r; err != nil {
+		return false, err
+	}
+	r.marks.mu.Lock()
+	defer r.marks.mu.Unlock()
+	switch {
+	case r.stopped() != nil || r.applied.Load() >= m.index:
+		return false, r.stopped()
+	case len(r.marks.waiting) >= maxMarks:
+		return false, errs.New(errs.Overloaded, "too many requests wait for this replica to apply its log")
+	case timeout > 0:
+		m.expiry = time.AfterFunc(timeout, m.expire)
+	}
+	r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(m.index), m)
+	return true, nil
+}
+
+func (m *Mark) expire() {
+	if m.replica.marks.remove(m) {
+		m.end(errs.New(errs.Unavailable, "this replica has yet to apply entry %d", m.index))
+	}
+}
+
+func (m *Mark) end(err error) {
+	if m.viewed == nil {
+		m.err = err
+		close(m.reached)
+		return
+	}
+	if m.expiry != nil {
+		m.expiry.Stop()
+	}
+	if err == nil {
+		err = m.replica.barredError()
+	}
+	if err != nil {
+		m.viewed(nil, err)
+		return
+	}
+	m.viewed(m.replica.host.view(m.replica))
 }
 
 // Wait returns nil once the entry is applied.
@@ -72,24 +105,18 @@ func (m *Mark) Wait(ctx context.Context) error {
 		return m.err
 	case <-ctx.Done():
 	}
-	if m.replica != nil && m.replica.marks.remove(m) {
-		return errs.New(errs.Unavailable, "this replica has yet to apply entry %d", m.index)
+	if m.replica != nil {
+		m.expire()
 	}
 	<-m.reached
 	return m.err
 }
 
-// Rows is Wait for a mark that wants them. The caller closes them.
-func (m *Mark) Rows(ctx context.Context) (*tables.Reader, error) {
-	err := m.Wait(ctx)
-	return m.rows, err
-}
-
-// IsPassedBy reports whether rows are of a later entry than the mark's. It may read the disk.
-func (m *Mark) IsPassedBy(rows *tables.Reader) (passed bool) {
+// IsPast reports whether the rows that ViewAt has given are of a later entry than it was asked for. It may read the disk.
+func IsPast(rows *tables.Reader, index uint64) (passed bool) {
 	rows.Uncounted(func() {
 		applied := &consensuspb.Applied{}
-		passed = !rows.Get([]byte(appliedKey), applied) || applied.Index != m.index
+		passed = !rows.Get([]byte(appliedKey), applied) || applied.Index != index
 	})
 	return passed
 }
@@ -113,7 +140,7 @@ func (ms *marks) remove(m *Mark) bool {
 func (ms *marks) wantRowsAt(index uint64) bool {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
-	return slices.ContainsFunc(ms.waiting[ms.from(index):ms.from(index+1)], func(m *Mark) bool { return m.wantsRows })
+	return slices.ContainsFunc(ms.waiting[ms.from(index):ms.from(index+1)], func(m *Mark) bool { return m.viewed != nil })
 }
 
 // take gives out the marks up to an entry.
@@ -135,9 +162,10 @@ func (r *replica) reachMarks(applied uint64) {
 
 func (ms *marks) failAll(err error) {
 	ms.mu.Lock()
-	defer ms.mu.Unlock()
-	for _, m := range ms.waiting {
+	failed := ms.waiting
+	ms.waiting = nil
+	ms.mu.Unlock()
+	for _, m := range failed {
 		m.end(err)
 	}
-	ms.waiting = nil
 }

@@ -22,11 +22,11 @@ const (
 	pageTime = route.SlowTimeout / 2
 )
 
+// runQueries ends only once none waits, since one may hold rows. By then each gives up at once.
 func (s *Server) runQueries(ctx context.Context) {
-	for {
+	for ctx.Err() == nil || len(s.queries) > 0 {
 		select {
 		case <-ctx.Done():
-			return
 		case run := <-s.queries:
 			run()
 		}
@@ -51,8 +51,8 @@ func (c call) enqueue(run func()) {
 		allowed = route.Timeout
 	}
 	runIfAwaited := func() {
-		if time.Since(queued) > allowed {
-			c.refuse(errs.New(errs.Unavailable, "a replica is busy with other reads"))
+		if time.Since(queued) > allowed || c.server.ctx.Err() != nil {
+			c.refuse(errBusy())
 		} else {
 			run()
 		}
@@ -60,9 +60,12 @@ func (c call) enqueue(run func()) {
 	select {
 	case c.server.queries <- runIfAwaited:
 	default:
-		c.refuse(errs.New(errs.Overloaded, "too many reads are waiting"))
+		c.refuse(errTooManyReads())
 	}
 }
+
+func errBusy() error         { return errs.New(errs.Unavailable, "a replica is busy with other reads") }
+func errTooManyReads() error { return errs.New(errs.Overloaded, "too many reads are waiting") }
 
 func (s *Server) query(c call) {
 	if c.Group == cluster.RootGroup && c.ThisReplica {
@@ -90,7 +93,7 @@ func (s *Server) query(c call) {
 func (s *Server) queryFresh(c call) {
 	if c.Group != cluster.RootGroup && !c.Unseconded {
 		if query := (&pb.Query{}); query.UnmarshalVT(c.Body) == nil && needsSecond(query) {
-			(&secondedQuery{call: c, query: query, began: time.Now()}).ask()
+			(&checkedQuery{call: c, query: query, began: time.Now()}).ask()
 			return
 		}
 	}

@@ -37,6 +37,7 @@ type trio struct {
 	ns         *clusterpb.Namespace
 	doors      [5]door
 	nets       [5]*transport.Net
+	servers    [4]*Server
 	hosts      [4]*consensus.Host
 	maps       [4]*cluster.Cache
 	// memoryBytes are those of the tables.
@@ -148,6 +149,7 @@ func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
 	if err != nil {
 		g.t.Fatal(err)
 	}
+	g.servers[n.Self().Node] = s
 	g.hosts[n.Self().Node], g.maps[n.Self().Node] = s.host, s.maps
 	s.handle(route.KindPropose, func(c call) {
 		if status, _ := s.host.Status(c.Group); status.Leader == status.Self {

@@ -22,7 +22,7 @@ import (
 const (
 	secondWait, unaidedWait = consensus.CheckWait, consensus.UnaidedWait
 	// A larger query takes the lane for calls, so that it holds no heartbeat up.
-	maxControlQueryBytes = 4 << 10
+	maxControlQueryBytes = 16 << 10
 )
 
 // summer hashes what a replica's applier comes to. The generated encoding is canonical for all that holds no map.
@@ -69,6 +69,13 @@ func (s *summer) room(bytes int) []byte {
 // move puts a motion to the other voters. heard is called once for each, with nil if it has
 // no opinion, and must not block.
 func (s *Server) move(status consensus.Status, motion *metapb.Motion, heard func(*metapb.Opinion)) {
+	motion.Origin, motion.Disputed = uint64(status.Origin), status.InDoubt
+	for _, voter := range otherVoters(status) {
+		s.moveTo(voter, motion, heard)
+	}
+}
+
+func (s *Server) moveTo(voter consensus.ReplicaID, motion *metapb.Motion, heard func(*metapb.Opinion)) {
 	lane, timeout := transport.Control, secondWait
 	if len(motion.Query) > 0 {
 		timeout = route.LongestRead // It may take as long there as it may here.
@@ -76,18 +83,15 @@ func (s *Server) move(status consensus.Status, motion *metapb.Motion, heard func
 	if len(motion.Query) > maxControlQueryBytes {
 		lane = transport.Calls
 	}
-	motion.Origin, motion.Disputed = uint64(status.Origin), status.InDoubt
-	for _, voter := range otherVoters(status) {
-		motion := motion.CloneVT()
-		motion.Replica = uint64(voter)
-		s.net.Go(voter.Peer(), lane, route.KindMotion, motion, timeout, func(data []byte, err error) {
-			opinion := &metapb.Opinion{}
-			if err != nil || opinion.UnmarshalVT(data) != nil {
-				opinion = nil
-			}
-			heard(opinion)
-		})
-	}
+	motion = motion.CloneVT()
+	motion.Replica = uint64(voter)
+	s.net.Go(voter.Peer(), lane, route.KindMotion, motion, timeout, func(data []byte, err error) {
+		opinion := &metapb.Opinion{}
+		if err != nil || opinion.UnmarshalVT(data) != nil {
+			opinion = nil
+		}
+		heard(opinion)
+	})
 }
 
 func otherVoters(status consensus.Status) []consensus.ReplicaID {
@@ -119,15 +123,15 @@ func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Rep
 		return
 	}
 	// Here, before the link's next message can commit a later entry.
-	mark := s.host.Mark(motion.Group, motion.Index, len(motion.Query) > 0)
+	if len(motion.Query) > 0 {
+		s.opineOnQuery(motion, reply)
+		return
+	}
+	mark := s.host.Mark(motion.Group, motion.Index)
 	go func() {
 		ctx, cancel := context.WithTimeout(s.ctx, secondWait)
 		defer cancel()
-		opine := s.opineOnMap
-		if len(motion.Query) > 0 {
-			opine = s.opineOnQuery
-		}
-		if opinion, err := opine(ctx, motion, mark); err != nil {
+		if opinion, err := s.opineOnMap(ctx, motion, mark); err != nil {
 			reply(nil, errs.From(err, errs.Unavailable))
 		} else {
 			reply(opinion, nil)

@@ -1,8 +1,9 @@
 package host
 
 import (
-	"context"
-	"sync/atomic"
+	"cmp"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -12,8 +13,14 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// objectionWait is how long the voters have to object to a count of packs, once the leader has made its own.
-const objectionWait = 3 * time.Second
+const (
+	// objectionWait is how long the voters have to object to a count of packs, once the leader has made its own.
+	objectionWait = 3 * time.Second
+	// lateOpinion is when the other voters are asked too. It allows for a few beats, and keeps a read within 50 ms.
+	lateOpinion = 25 * time.Millisecond
+	// maxInlineAnswerBytes are copied in less time than it takes to wake a worker.
+	maxInlineAnswerBytes = 128 << 10
+)
 
 // needsSecond says that a query's answer goes to a client, or says that packs are safe.
 func needsSecond(query *pb.Query) bool {
@@ -38,173 +45,206 @@ func needsNoObjection(query *pb.Query) bool {
 	return false
 }
 
-// secondedQuery is a fresh read that the voters answer side by side.
-type secondedQuery struct {
+// checkedQuery is one attempt at a fresh read that another voter answers too. One is asked at first, and the rest only
+// if that one is late, has no opinion or differs.
+type checkedQuery struct {
 	call
 	query *pb.Query
 	began time.Time
-	// dueWork is set once some replica has run out of time for the page, so that all end it there.
-	dueWork uint64
+	// repeated is set from the second attempt on, which asks all voters at once, so that all can stop at its entry.
+	repeated bool
+	// Its DueWork is set once some replica has run out of time for the page, so that all end it there.
+	motion metapb.Motion
+	own    markedRead
+
+	mu      sync.Mutex
+	first   consensus.ReplicaID
+	unasked []consensus.ReplicaID
+	awaited int
+	// unweighed opinions wait for the leader's own.
+	unweighed  []*metapb.Opinion
+	mine       *metapb.Opinion
+	encoded    []byte
+	answeredAt time.Time
+	timer      *time.Timer
+	differed   bool
+	ended      bool
 }
 
-func (q *secondedQuery) ask() {
-	s := q.server
-	s.host.Fresh(q.Group, func(err error) {
-		if err != nil {
-			q.refuse(err)
-			return
-		}
-		status, _ := s.host.Status(q.Group)
-		others := len(otherVoters(status))
-		if others == 0 {
-			q.enqueue(func() { s.answerNamespace(q.call) })
-			return
-		}
-		// No replica knows of a later commit yet, and the motion leaves before the news of one. So all can still stop at this entry.
-		motion := &metapb.Motion{Group: q.Group, Index: max(status.Commit, status.Applied), Query: q.Body, LoggedMs: s.loggedMs(q.Group), DueWork: q.dueWork}
-		mark, opinions := s.host.Mark(q.Group, motion.Index, true), make(chan *metapb.Opinion, others)
-		s.move(status, motion, func(opinion *metapb.Opinion) { opinions <- opinion })
-		go q.decide(motion, mark, opinions)
-	})
-}
+func (q *checkedQuery) ask() { q.server.host.Fresh(q.Group, q.begin) }
 
-func (q *secondedQuery) decide(motion *metapb.Motion, mark *consensus.Mark, opinions chan *metapb.Opinion) {
-	s := q.server
-	ctx, cancel := context.WithTimeout(s.ctx, secondWait)
-	defer cancel()
-	answer, mine, err := s.answerAt(ctx, motion, mark, q.query)
+func (q *checkedQuery) begin(err error) {
 	if err != nil {
 		q.refuse(err)
 		return
 	}
-	if q.endsSooner(mine) && q.again(mine) {
+	s := q.server
+	status, _ := s.host.Status(q.Group)
+	voters := otherVoters(status)
+	if len(voters) == 0 {
+		q.enqueue(func() { s.answerNamespace(q.call) })
 		return
 	}
-	give := func() { q.enqueue(func() { q.answer(answer, 0) }) } // To encode a page is work too.
-	look, differed, answered := time.NewTicker(unaidedWait), false, time.Now()
-	defer look.Stop()
-	for awaited := cap(opinions); awaited > 0; {
-		select {
-		case opinion := <-opinions:
-			switch awaited--; {
-			case opinion == nil:
-			case opinion.Sum == mine.Sum:
-				give()
-				return
-			case !opinion.Later && !mine.Later && opinion.DueWork == mine.DueWork:
-				differed = true
-				s.differs(q.Group, motion.Index)
-			case q.again(opinion):
-				return
-			}
-			if awaited > 0 {
-				continue
-			}
-		case <-look.C:
+	// No replica knows of a later commit yet, and the motion leaves before the news of one. So all can still stop at this entry.
+	m := &q.motion
+	m.Group, m.Index, m.Query, m.LoggedMs = q.Group, max(status.Commit, status.Applied), q.Body, s.loggedMs(q.Group)
+	m.Origin, m.Disputed = uint64(status.Origin), status.InDoubt
+	if !q.repeated {
+		slices.SortFunc(voters, func(a, b consensus.ReplicaID) int { return cmp.Compare(s.rankOf(&status, a), s.rankOf(&status, b)) })
+		q.first, voters, q.unasked = voters[0], voters[:1], voters[1:]
+	}
+	q.mu.Lock()
+	q.awaited, q.timer = len(voters), time.AfterFunc(lateOpinion, q.tick)
+	q.mu.Unlock()
+	q.own.server, q.own.motion, q.own.query, q.own.done = s, m, q.query, q.hearOwn
+	q.own.start()
+	q.send(voters)
+}
+
+// rankOf is lowest for the voter to ask first. Of those that are likely to answer, a node keeps to the next one above it. So the
+// motions of all its groups share a message, and the nodes of a home share the work.
+func (s *Server) rankOf(status *consensus.Status, voter consensus.ReplicaID) uint64 {
+	node := voter.Peer().Node
+	above := uint64(node - status.Self.Peer().Node)
+	switch {
+	case s.net.Suspect(node):
+		return 3<<32 + above
+	case node == s.lateNode.Load():
+		return 2<<32 + above
+	case !slices.Contains(status.CaughtUp, voter):
+		return 1<<32 + above
+	}
+	return above
+}
+
+func (q *checkedQuery) send(voters []consensus.ReplicaID) {
+	for _, voter := range voters {
+		q.server.moveTo(voter, &q.motion, q.hear)
+	}
+}
+
+func (q *checkedQuery) hearOwn(encoded []byte, mine *metapb.Opinion, err error) {
+	q.step(func() func() {
+		switch {
+		case err != nil:
+			return func() { q.refuse(err) }
+		case q.endsSooner(mine) && q.mayRepeat(mine):
+			return q.repeat(mine)
 		}
-		unopposed := needsNoObjection(q.query) && (awaited == 0 || time.Since(answered) > objectionWait)
-		if !differed && (unopposed || s.mayAnswerAlone(q.Group)) {
-			give()
+		q.encoded, q.mine, q.answeredAt = encoded, mine, time.Now()
+		return q.decide()
+	})
+}
+
+func (q *checkedQuery) hear(opinion *metapb.Opinion) {
+	q.step(func() func() {
+		if q.awaited--; opinion != nil {
+			q.unweighed = append(q.unweighed, opinion)
+		}
+		return q.decide()
+	})
+}
+
+func (q *checkedQuery) tick() {
+	var rest []consensus.ReplicaID
+	q.step(func() func() {
+		if rest = q.takeUnasked(); len(rest) > 0 && q.mine != nil {
+			q.server.lateNode.Store(q.first.Peer().Node)
+		}
+		q.timer.Reset(unaidedWait)
+		return q.decide()
+	})
+	q.send(rest)
+}
+
+// step makes a change under the lock. If that ends the attempt, it returns the last thing to do.
+func (q *checkedQuery) step(change func() (end func())) {
+	q.mu.Lock()
+	if q.ended {
+		q.mu.Unlock()
+		return
+	}
+	var rest []consensus.ReplicaID
+	end := change()
+	if q.ended = end != nil; q.ended {
+		q.timer.Stop()
+		defer end()
+	} else if q.awaited == 0 && len(q.unweighed) == 0 {
+		rest = q.takeUnasked()
+	}
+	q.mu.Unlock()
+	q.send(rest)
+}
+
+func (q *checkedQuery) takeUnasked() (voters []consensus.ReplicaID) {
+	voters, q.unasked, q.awaited = q.unasked, nil, q.awaited+len(q.unasked)
+	return voters
+}
+
+// decide returns how the attempt ends, or nil if that is still open.
+func (q *checkedQuery) decide() (end func()) {
+	if q.mine == nil {
+		return nil
+	}
+	for _, opinion := range q.unweighed {
+		switch {
+		case opinion.Sum == q.mine.Sum:
+			return q.give
+		case !opinion.Later && !q.mine.Later && opinion.DueWork == q.mine.DueWork:
+			q.differed = true
+			q.server.differs(q.Group, q.motion.Index)
+		case q.mayRepeat(opinion):
+			return q.repeat(opinion)
+		}
+	}
+	q.unweighed = nil
+	allHeard, waited := q.awaited+len(q.unasked) == 0, time.Since(q.answeredAt)
+	unopposed := needsNoObjection(q.query) && (allHeard || waited > objectionWait)
+	switch {
+	case !q.differed && (unopposed || (allHeard || waited >= unaidedWait) && q.server.mayAnswerAlone(q.Group)):
+		return q.give
+	case allHeard:
+		return q.giveUp
+	}
+	return nil
+}
+
+// give leaves a page to a worker, since the link that has brought the opinion carries heartbeats too.
+func (q *checkedQuery) give() {
+	switch q.query.Op.(type) {
+	case *pb.Query_LocateMany, *pb.Query_Describe, *pb.Query_ListReferences:
+		if len(q.encoded) <= maxInlineAnswerBytes {
+			q.sendAnswer()
 			return
 		}
 	}
-	if differed {
+	q.enqueue(q.sendAnswer)
+}
+
+func (q *checkedQuery) sendAnswer() { q.reply(&metapb.Reply{Body: q.encoded}, nil) }
+
+func (q *checkedQuery) giveUp() {
+	if q.differed {
 		q.refuse(errs.New(errs.Unavailable, "its replicas hold different rows, and do not agree on this answer; see `varve status`"))
 	} else {
 		q.refuse(errs.New(errs.Unavailable, "no other replica has confirmed the answer in time"))
 	}
 }
 
-func (q *secondedQuery) endsSooner(opinion *metapb.Opinion) bool {
-	return opinion.DueWork != 0 && (q.dueWork == 0 || opinion.DueWork < q.dueWork)
+func (q *checkedQuery) endsSooner(opinion *metapb.Opinion) bool {
+	return opinion.DueWork != 0 && (q.motion.DueWork == 0 || opinion.DueWork < q.motion.DueWork)
 }
 
-// again begins anew, since two replicas have read at different entries, or have ended their pages at different places.
-func (q *secondedQuery) again(other *metapb.Opinion) bool {
-	if took := time.Since(q.began); q.endsSooner(other) && took < route.LongestRead/2 {
-		q.dueWork = other.DueWork
-	} else if took > secondWait {
-		return false
-	}
-	q.ask()
-	return true
+func (q *checkedQuery) mayRepeat(other *metapb.Opinion) bool {
+	took := time.Since(q.began)
+	return took <= secondWait || q.endsSooner(other) && took < route.LongestRead/2
 }
 
-func (s *Server) opineOnQuery(ctx context.Context, motion *metapb.Motion, mark *consensus.Mark) (*metapb.Opinion, error) {
-	query := &pb.Query{}
-	if query.UnmarshalVT(motion.Query) != nil {
-		query.Reset() // Its answer is an error.
+// repeat returns what begins anew, since two replicas have read at different entries, or have ended their pages at different places.
+func (q *checkedQuery) repeat(other *metapb.Opinion) func() {
+	next := &checkedQuery{call: q.call, query: q.query, began: q.began, repeated: true}
+	if next.motion.DueWork = q.motion.DueWork; q.endsSooner(other) {
+		next.motion.DueWork = other.DueWork
 	}
-	_, opinion, err := s.answerAt(ctx, motion, mark, query)
-	return opinion, err
-}
-
-// answerAt reads the rows that a mark gives.
-func (s *Server) answerAt(ctx context.Context, motion *metapb.Motion, mark *consensus.Mark, query *pb.Query) (answer *pb.Answer, opinion *metapb.Opinion, err error) {
-	rows, err := mark.Rows(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer rows.Close()
-	// A page that runs out of time is read twice, and the second time it should not.
-	allowed := pageTime
-	if motion.DueWork == 0 {
-		allowed /= 2
-	}
-	if refusal := s.onWorker(func() {
-		later := mark.IsPassedBy(rows)
-		rows.SetDue(time.Now().Add(allowed))
-		rows.SetDueWork(int(motion.DueWork))
-		if answer, err = s.answerFrom(rows, query, motion.LoggedMs); err == nil {
-			// Each replica reads the times of old versions at its own pace, so one that is not done yet disagrees with nobody.
-			later = later || query.GetCheckDate() != nil && answer.Error.GetInProgress()
-			opinion = &metapb.Opinion{Sum: sumOfAnswer(answer), Later: later, DueWork: uint64(rows.OverdueAt())}
-		}
-	}); refusal != nil {
-		return nil, nil, refusal
-	}
-	return answer, opinion, err
-}
-
-// onWorker is enqueue for a caller that waits. Once it has returned, the work is over or will never begin.
-func (s *Server) onWorker(run func()) error {
-	var claimed atomic.Bool
-	done := make(chan struct{})
-	select {
-	case s.queries <- func() {
-		if claimed.CompareAndSwap(false, true) {
-			defer close(done)
-			run()
-		}
-	}:
-	default:
-		return errs.New(errs.Overloaded, "too many reads are waiting")
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, route.AttemptTimeout)
-	defer cancel()
-	select {
-	case <-done:
-	case <-ctx.Done():
-		if claimed.CompareAndSwap(false, true) {
-			return errs.New(errs.Unavailable, "a replica is busy with other reads")
-		}
-		<-done
-	}
-	return nil
-}
-
-// sumOfAnswer leaves out what a replica says of itself. It spares a large page the copy that substance makes.
-func sumOfAnswer(answer *pb.Answer) uint64 {
-	if held := answer.Held; held != nil {
-		return route.SumOf(&pb.Held{Packs: held.Packs, Next: held.Next, Fallbacks: held.Fallbacks})
-	}
-	if counted := answer.Counted.CloneVT(); counted != nil {
-		// Nobody acts on these, so a dispute over them must hold up no removal.
-		counted.StoredBytes, counted.PackBytes, counted.RawBytes, counted.RecodableBytes = 0, 0, 0, 0
-		return route.SumOf(counted)
-	}
-	disputed, voters := answer.Disputed, answer.Voters
-	defer func() { answer.Disputed, answer.Voters = disputed, voters }()
-	answer.Disputed, answer.Voters = false, nil
-	return route.SumOf(answer)
+	return next.ask
 }
