@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -29,6 +30,7 @@ type Arena struct {
 	Files    Slab[pb.File]
 	Versions Lists[pb.Version]
 	Changed  Lists[pb.Changed]
+	Places   Lists[blockpb.Place]
 
 	commands Lists[pb.Command]
 	requests Slab[varvepb.RequestId]
@@ -46,6 +48,9 @@ type Arena struct {
 	shards   Lists[blockpb.Shard]
 	blocks   Lists[blockpb.Block]
 	parts    parts
+
+	loads      Lists[upkeeppb.Move_Load]
+	movedLoads Lists[upkeeppb.Moved_Load]
 
 	chunk []byte
 	into  into
@@ -71,6 +76,9 @@ func (a *Arena) Reset() {
 	a.schemes.Reset()
 	a.shards.Reset()
 	a.blocks.Reset()
+	a.Places.Reset()
+	a.loads.Reset()
+	a.movedLoads.Reset()
 	a.parts.reset()
 	a.into = into{}
 }
@@ -87,6 +95,12 @@ func (a *Arena) Unmarshal(m Message, data []byte) error {
 		return a.command(m, a.keep(data))
 	case *varvepb.PublishPart:
 		return a.part(m, a.keep(data))
+	case *pb.Contents:
+		return a.contents(m, a.keep(data))
+	case *upkeeppb.Move:
+		return a.move(m, a.keep(data))
+	case *upkeeppb.Moved:
+		return a.moved(m, data)
 	case *pb.File:
 		return a.file(m, a.keep(data))
 	case *pb.History:

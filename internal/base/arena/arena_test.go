@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -50,6 +51,11 @@ func FuzzAnArenaDecodesAsTheGeneratedCodeDoes(f *testing.F) {
 		&varvepb.PublishPart{Part: &varvepb.PublishPart_DataBytes{DataBytes: 2048}},
 		&varvepb.PublishPart{Part: &varvepb.PublishPart_Commit{Commit: &varvepb.CommitOptions{RequestId: sampleBatch().GetBatch().Commands[0].Request}}},
 		&pb.Command{Op: &pb.Command_Swap{Swap: &pb.Swap{Packs: []*blockpb.Pack{samplePack()}, From: []*blockpb.PackId{{Lease: 1}}}}},
+		&pb.Contents{Blocks: sampleBlocks()},
+		&upkeeppb.Move{Format: 2, Loads: []*upkeeppb.Move_Load{{Id: samplePack().Id, Scheme: samplePack().Scheme, Namespace: 7, Places: []*blockpb.Place{
+			{Block: sampleBlocks()[0], Pack: samplePack()}, {Pack: samplePack(), Offset: 3, SliceHashes: []byte("h")}, {Pack: &blockpb.Pack{Size: 1}},
+		}}}},
+		&upkeeppb.Moved{Format: 2, Loads: []*upkeeppb.Moved_Load{{Unread: []uint32{1}, Shards: samplePack().Shards}}},
 		&pb.Entry{Format: 1, Command: []byte("c"), Clock: 1 << 63, Halvings: 1},
 		&pb.File{Birth: 1, Size: 2, Blocks: sampleBlocks(), ContentType: "t", Metadata: []string{"a", "b"}, UnixMs: -3, Created: 4},
 		&pb.History{LoggedMs: 1, Versions: []*pb.Version{version, version}},

@@ -143,11 +143,10 @@ func sparseClass(row *pb.Pack) uint64 {
 	return uint64(1)<<bits.Len64(16*uint64(row.LiveBytes)/uint64(row.Pack.GetSize())) - 1 + sparseRecodable*min(1, row.RecodableMs)
 }
 
-// packOfKey returns the ID that a key ends with.
-func packOfKey(key []byte) *blockpb.PackId {
-	number := func(fromEnd int) uint64 { return binary.BigEndian.Uint64(key[len(key)-8*fromEnd:]) }
-	return &blockpb.PackId{Lease: number(3), Writer: number(2), Number: number(1)}
-}
+// nameInKey returns the ID that a key ends with.
+func nameInKey(key []byte) packName { return parsePackName(key[len(key)-packIDBytes:]) }
+
+func packOfKey(key []byte) *blockpb.PackId { return nameInKey(key).into(&blockpb.PackId{}) }
 
 func slowOutcomeKey(id *varvepb.RequestId) []byte {
 	return numberTextKey(tableSlowOutcomes, id.GetBirthMs(), id.GetNonce())

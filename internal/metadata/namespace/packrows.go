@@ -125,7 +125,7 @@ func readPack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
 }
 
 func errNoPackRow(name packName) error {
-	return fmt.Errorf("pack %v is named by a block and has no row", name)
+	return fmt.Errorf("pack %v is named and has no row", name)
 }
 
 // flatContents is a Contents that stays encoded.

@@ -159,7 +159,7 @@ func (s *stores) withNoneWrittenOff() stores {
 // addWeak returns where to go on if the pack's blocks did not all fit.
 func (s *surveyor) addWeak(found *pb.Weak, row *pb.Pack, start *pb.PackOffset, schemeFor func(uint32) *block.Scheme) (next *pb.PackOffset) {
 	before := len(s.places)
-	if !s.add(row, readContents(s.rows, row), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
+	if !s.add(row, s.contents(row), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
 		if next = start; len(s.places) > before {
 			next.Offset = s.places[len(s.places)-1].Offset + 1
 		}

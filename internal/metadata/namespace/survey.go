@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -28,6 +29,24 @@ type surveyor struct {
 	known  blockRows
 	places []*blockpb.Place
 	bytes  uint64
+	// These are never reset. They only make a few large allocations of many small ones.
+	arena arena.Arena
+	rooms arena.Slab[packRoom]
+}
+
+// pack returns a row, which is empty if there is none.
+func (s *surveyor) pack(name packName) *pb.Pack {
+	room := s.rooms.New()
+	s.rows.Get(s.known.packKey(name), room)
+	return &room.Pack
+}
+
+// contents is good until the next call, and its blocks for ever.
+func (s *surveyor) contents(row *pb.Pack) *pb.Contents {
+	contents := &s.known.contents.Contents
+	contents.Blocks = contents.Blocks[:0]
+	s.rows.Get(s.known.contentsKey(row), s.arena.Into(contents))
+	return contents
 }
 
 func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, answer *pb.Answer) {
@@ -48,7 +67,7 @@ func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, answer *pb.Answer) 
 // rewritable takes the packs that a commit waits for, or else the emptiest.
 func (s *surveyor) rewritable(h *pb.Header) {
 	for _, id := range h.StagedCommit.GetMend() {
-		if !s.addWhole(id) {
+		if !s.addWhole(nameOf(id)) {
 			break
 		}
 	}
@@ -61,20 +80,20 @@ func (s *surveyor) rewritable(h *pb.Header) {
 func (s *surveyor) sparse(half uint64) (more bool) {
 	packs := s.rows.Scan(numberKey(tableSparse, half), numberKey(tableSparse, half+16-uint64(min(s.GetDeadSixteenths(), 15))))
 	defer packs.Close()
-	for packs.Valid() && s.addWhole(packOfKey(packs.Key())) {
+	for packs.Valid() && s.addWhole(nameInKey(packs.Key())) {
 		packs.Next()
 	}
 	return !packs.Valid()
 }
 
 // addWhole takes a pack if all its live bytes fit, since a part would free nothing.
-func (s *surveyor) addWhole(id *blockpb.PackId) (more bool) {
-	row := &pb.Pack{}
-	if slices.ContainsFunc(s.GetSkip(), func(skip *blockpb.PackId) bool { return samePack(skip, id) }) || !s.rows.Get(packKey(id), row) || row.Pack == nil {
+func (s *surveyor) addWhole(name packName) (more bool) {
+	row := s.pack(name)
+	if row.Pack == nil || slices.ContainsFunc(s.GetSkip(), func(skip *blockpb.PackId) bool { return nameOf(skip) == name }) {
 		return true
 	}
 	fits := s.bytes+uint64(row.LiveBytes) <= s.GetMostBytes() && !FillsSwap(len(s.places), s.bytes)
-	return (len(s.places) == 0 || fits) && s.add(row, readContents(s.rows, row), 0, math.MaxUint64)
+	return (len(s.places) == 0 || fits) && s.add(row, s.contents(row), 0, math.MaxUint64)
 }
 
 // add takes a pack's live blocks from an offset on, and reports whether all of them fitted.
@@ -90,7 +109,9 @@ func (s *surveyor) add(row *pb.Pack, contents *pb.Contents, from uint32, mostByt
 		if len(s.places) == maxSurveyed || s.Recodable != nil && FillsSwap(len(s.places), s.bytes) || len(s.places) > 0 && s.bytes+uint64(b.Size) > mostBytes {
 			return false
 		}
-		s.places, s.bytes = append(s.places, &blockpb.Place{Block: b, Pack: row.Pack, Offset: offset}), s.bytes+uint64(b.Size)
+		place := s.arena.Places.New()
+		place.Block, place.Pack, place.Offset = b, row.Pack, offset
+		s.places, s.bytes = append(s.places, place), s.bytes+uint64(b.Size)
 	}
 	return true
 }
@@ -102,7 +123,7 @@ func (s *surveyor) recodable(settings *varvepb.Settings) *pb.Recodables {
 		return found
 	}
 	if runt := (&pb.Pack{}); span.Runt != nil && s.rows.Get(packKey(span.Runt), runt) {
-		s.add(runt, readContents(s.rows, runt), 0, s.MostBytes)
+		s.add(runt, s.contents(runt), 0, s.MostBytes)
 		found.EnteredMs = make([]uint64, len(s.places))
 	}
 	runtBlocks, from := len(s.places), span.FromPack
@@ -113,13 +134,15 @@ func (s *surveyor) recodable(settings *varvepb.Settings) *pb.Recodables {
 		if enteredMs >= span.BeforeMs && (len(s.places) == runtBlocks || enteredMs >= span.FillBeforeMs || s.bytes-dueBytes >= span.FillBytes) {
 			break
 		}
-		row, contents, offset := readPack(s.rows, packOfKey(queue.Key())), &pb.Contents{}, uint32(0)
-		queue.Read(contents)
+		row, offset := s.pack(nameInKey(queue.Key())), uint32(0)
+		if row.RecodableMs != enteredMs {
+			s.rows.Fail(errNoPackRow(nameInKey(queue.Key())))
+		}
 		if samePack(row.Pack.GetId(), from) {
 			offset = span.FromOffset
 		}
 		// Copies from the time of other settings may be stronger than the stripe, and then stay.
-		whole := row.Pack.GetScheme().GetParity() > settings.Stripe.Parity || s.add(row, contents, offset, s.MostBytes)
+		whole := row.Pack.GetScheme().GetParity() > settings.Stripe.Parity || s.add(row, s.contents(row), offset, s.MostBytes)
 		for len(found.EnteredMs) < len(s.places) {
 			found.EnteredMs = append(found.EnteredMs, row.RecodableMs)
 		}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -115,7 +116,7 @@ func (m *batcher) send(ctx context.Context, b *batch) error {
 	ctx, stop := m.maps.WhileUp(ctx, worker.Id)
 	defer stop()
 	response, err := m.net.Call(ctx, cluster.Peer(worker), transport.Calls, kindMove, &b.move)
-	if err == nil && (b.moved.UnmarshalVT(response) != nil || b.moved.Format != moveFormat || len(b.moved.Loads) != len(b.move.Loads)) {
+	if err == nil && (new(arena.Arena).Unmarshal(&b.moved, response) != nil || b.moved.Format != moveFormat || len(b.moved.Loads) != len(b.move.Loads)) {
 		err = errors.New("a store's answer is malformed, or of an unknown format")
 	}
 	if err != nil {

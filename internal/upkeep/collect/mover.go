@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,6 +58,8 @@ type load struct {
 	swapped bool
 	// heldBack says that its swap has left some block where it was, for the sake of a zone.
 	heldBack bool
+	// inLog is how long its swap took.
+	inLog time.Duration
 }
 
 // move takes blocks, each pack's together and in order, to new packs of the schemes that they have. It returns the
@@ -123,9 +126,10 @@ func firstPart(loads []*load) []*load {
 }
 
 func (m *mover) write(ctx context.Context, namespace uint64, lease *leases.Lease, part []*load) error {
-	asked := make([]*upkeeppb.Move_Load, len(part))
+	asked, room := make([]*upkeeppb.Move_Load, len(part)), make([]upkeeppb.Move_Load, len(part))
 	for i, l := range part {
-		asked[i] = &upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places, MakesRoom: l.makesRoom}
+		room[i] = upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places, MakesRoom: l.makesRoom}
+		asked[i] = &room[i]
 	}
 	moved, err := m.batcher.write(ctx, asked)
 	for i, outcome := range moved {
@@ -139,7 +143,10 @@ func (m *mover) write(ctx context.Context, namespace uint64, lease *leases.Lease
 // settle takes a store's word of what became of the load.
 func (l *load) settle(id *blockpb.PackId, moved *upkeeppb.Moved_Load) {
 	pack, places := &blockpb.Pack{Id: id, Scheme: l.scheme, Shards: moved.Shards, PassedOver: moved.PassedOver}, l.places
-	l.places = nil
+	if pack.Blocks = make([]*blockpb.Block, 0, len(places)); len(moved.Unread) > 0 {
+		l.places = slices.Clone(places) // They are a part of the caller's.
+	}
+	l.places = l.places[:0]
 	for i, place := range places {
 		if _, unread := slices.BinarySearch(moved.Unread, uint32(i)); unread {
 			l.unread = append(l.unread, place)
@@ -171,6 +178,7 @@ func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load
 	}
 	// Doubt does no harm: a later survey shows where the blocks are.
 	var doubt route.Doubt
+	proposed := time.Now()
 	result, err := m.leases.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Swap{Swap: swap}}, &doubt)
 	if doubt && (err != nil || result.Error != nil) {
 		return doubtfulSwapError{cmp.Or[error](err, result.GetError())}
@@ -182,7 +190,7 @@ func (m *mover) swap(ctx context.Context, ns *clusterpb.Namespace, loads []*load
 		return result.Error
 	}
 	for _, l := range written {
-		l.swapped, l.heldBack = true, result.HeldBack
+		l.swapped, l.heldBack, l.inLog = true, result.HeldBack, time.Since(proposed)
 		m.movedBytes.Add(uint64(l.pack.Size))
 	}
 	return nil

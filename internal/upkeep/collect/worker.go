@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
@@ -95,7 +96,7 @@ func patienceFor(move *upkeeppb.Move) time.Duration {
 // parseMove also returns the memory that the move needs.
 func parseMove(request []byte) (move *upkeeppb.Move, bytes int, err error) {
 	move = &upkeeppb.Move{}
-	sound, blockBytes := move.UnmarshalVT(request) == nil && move.Format == moveFormat, uint64(0)
+	sound, blockBytes := new(arena.Arena).Unmarshal(move, request) == nil && move.Format == moveFormat, uint64(0)
 	for _, l := range move.Loads {
 		blockBytes += bytesOf(l.Places)
 		if sound = sound && block.ValidScheme(l.Scheme) && blockBytes <= block.MaxBytes; sound {
@@ -121,7 +122,11 @@ func (w *worker) carry(ctx context.Context, request []byte) (*upkeeppb.Moved, er
 	}
 	defer w.memory.Release(weight)
 
-	var wanted []packs.Wanted
+	blocks := 0
+	for _, l := range move.Loads {
+		blocks += len(l.Places)
+	}
+	wanted := make([]packs.Wanted, 0, blocks)
 	buffers := make([][]byte, len(move.Loads))
 	for i, l := range move.Loads {
 		buffers[i] = recycle.Get(block.CodedBytes(l.Scheme, int(bytesOf(l.Places))))[:0]
@@ -139,13 +144,23 @@ func (w *worker) carry(ctx context.Context, request []byte) (*upkeeppb.Moved, er
 	return w.write(ctx, move, wanted, buffers), nil
 }
 
+// written is the memory that one load needs.
+type written struct {
+	unwritten packs.Unwritten
+	pack      blockpb.Pack
+	outcome   upkeeppb.Moved_Load
+}
+
 // write stores the blocks that were read, which lie in the capacity of their loads' buffers.
 func (w *worker) write(ctx context.Context, move *upkeeppb.Move, read []packs.Wanted, buffers [][]byte) *upkeeppb.Moved {
 	moved := &upkeeppb.Moved{Format: moveFormat, Loads: make([]*upkeeppb.Moved_Load, len(move.Loads))}
 	unwritten := make([]*packs.Unwritten, len(move.Loads))
+	room, blocks := make([]written, len(move.Loads)), make([]*blockpb.Block, len(read))
 	for i, l := range move.Loads {
-		u := &packs.Unwritten{Namespace: l.Namespace, Pack: &blockpb.Pack{Id: l.Id, Scheme: l.Scheme}, Data: buffers[i], MakesRoom: l.MakesRoom}
-		unwritten[i], moved.Loads[i] = u, &upkeeppb.Moved_Load{}
+		u, pack := &room[i].unwritten, &room[i].pack
+		pack.Id, pack.Scheme, pack.Blocks, blocks = l.Id, l.Scheme, blocks[:0], blocks[len(l.Places):]
+		*u = packs.Unwritten{Namespace: l.Namespace, Pack: pack, Data: buffers[i], MakesRoom: l.MakesRoom}
+		unwritten[i], moved.Loads[i] = u, &room[i].outcome
 		for j, r := range read[:len(l.Places)] {
 			if r.Err != nil {
 				moved.Loads[i].Unread = append(moved.Loads[i].Unread, uint32(j))
