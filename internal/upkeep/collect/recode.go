@@ -29,6 +29,7 @@ const (
 	maxSwapsAtOnce = 16
 	lateFactor     = 4
 	swapsInARow    = 8
+	longestRow     = time.Second
 
 	// A stripe below namespace.RuntBytes, or half a full one, is a runt.
 	// The next stripe takes its blocks in, so a trickle of files leaves one runt and not one for each.
@@ -97,7 +98,7 @@ func (r *rewriter) recode(ctx context.Context, ns *clusterpb.Namespace, t *turn)
 	round.swaps.SetLimit(atOnce)
 	for i := 0; i < swapsInARow*atOnce && err == nil && !round.failed.Load(); i++ {
 		// A hot namespace's swaps are spread evenly, so that its commits never meet many at once.
-		if i > 0 && (round.untilDue() > pollInterval || !pause(ctx, max(round.untilDue(), time.Millisecond))) {
+		if i > 0 && (round.untilDue() > pollInterval || time.Since(t.plannedAt) > longestRow || !pause(ctx, max(round.untilDue(), time.Millisecond))) {
 			break
 		}
 		err = round.step(ctx)
@@ -226,12 +227,20 @@ func cut(places []*blockpb.Place, stripe *block.Scheme, bytes int) (loads []*loa
 	return loads
 }
 
-// start waits only while the round has enough swaps under way.
+// start waits while the round has enough swaps under way, and then for the pacer.
 func (r *recodingRound) start(ctx context.Context, loads []*load, runtBelow int) {
 	r.last, r.runtBelow = loads[len(loads)-1], runtBelow
+	bytes := 0
+	for _, l := range loads {
+		bytes += l.bytes
+	}
+	admitted := make(chan struct{})
+	defer func() { <-admitted }()
 	r.swaps.Go(func() error {
+		end := r.pacer.begin(ctx, bytes)
+		close(admitted)
 		err := r.mover.carry(ctx, r.ns, loads)
-		if err != nil {
+		if end(loads[0].inLog); err != nil {
 			r.failed.Store(true)
 		}
 		for _, l := range loads {

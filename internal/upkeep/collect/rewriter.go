@@ -34,6 +34,7 @@ type rewriter struct {
 	Config
 	mover        *mover
 	packs        *packs.Packs
+	pacer        *pacer
 	due          backlog
 	recodedBytes atomic.Uint64
 	// Surveys take turns, so that those of one beat do not crowd commits off a small machine.
@@ -94,7 +95,7 @@ type turn struct {
 }
 
 func newRewriter(c Config) *rewriter {
-	r := &rewriter{Config: c, mover: newMover(c), packs: packs.NewUnhurried(c.Net, c.Maps), states: map[uint64]*state{}}
+	r := &rewriter{Config: c, mover: newMover(c), pacer: newPacer(), packs: packs.NewUnhurried(c.Net, c.Maps), states: map[uint64]*state{}}
 	slots := 0
 	for _, d := range r.duties() {
 		r.queues, slots = append(r.queues, &queue{duty: d, turns: map[uint64]*turn{}}), slots+d.slots
@@ -158,6 +159,7 @@ func (r *rewriter) keepBeat(led []host.Led, now time.Time) {
 	for _, l := range led {
 		waitingBytes += l.RecodableBytes
 	}
+	r.pacer.keepUp(waitingBytes, r.RecodeAfter+r.RecodeAfter/graceShare/2)
 	r.beat = time.Duration(min(float64(r.RecodeAfter)*batchBytes/float64(waitingBytes), float64(min(r.RecodeAfter/graceShare, longestBeat))))
 	if now.Sub(r.beatAt) > r.beat-pollInterval/2 {
 		r.beatAt = now
