@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -161,8 +163,16 @@ func (s *site) Stop(ctx context.Context, node string) error {
 	case <-p.ended:
 		return p.err
 	case <-ctx.Done():
+		s.log.Error("a stop hangs", "at", node, "stacks", stacksOf(node))
 		return fmt.Errorf("%s has not stopped: %w", node, ctx.Err())
 	}
+}
+
+func stacksOf(node string) string {
+	var all strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&all, 1) // It writes to memory.
+	others := func(stack string) bool { return !strings.Contains(stack, fmt.Sprintf("%q", node)) }
+	return strings.Join(slices.DeleteFunc(strings.Split(all.String(), "\n\n"), others), "\n\n")
 }
 
 func (s *site) Kill(node string) error {
