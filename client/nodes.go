@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -142,11 +141,9 @@ type StopVerdict struct {
 }
 
 // OkToStop says whether reads and writes would go on without the nodes. It reserves nothing, and a no is no error.
-// The same nodes are asked about at the same gateway, since only that one can go on with the stores' reading.
 func (c *Client) OkToStop(ctx context.Context, nodes ...string) (StopVerdict, error) {
 	var out varvepb.OkToStopResponse
-	gateway := c.newRetrier(hashString(strings.Join(slices.Sorted(slices.Values(nodes)), " ")))
-	if err := gateway.read(ctx, c.patiently(ctx, "OkToStop", &varvepb.OkToStopRequest{Names: nodes}, &out)); err != nil {
+	if err := c.anywhere().read(ctx, c.patiently(ctx, "OkToStop", &varvepb.OkToStopRequest{Names: nodes}, &out)); err != nil {
 		return StopVerdict{}, err
 	}
 	return StopVerdict{OK: out.Ok, Reasons: orEmpty(out.Reasons)}, nil

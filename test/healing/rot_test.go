@@ -2,15 +2,13 @@ package healing
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/test/harness"
 )
 
 // rotAt flips a bit where a node's store has some bytes.
@@ -34,28 +32,33 @@ func (o operator) rotAt(name string, mark []byte) {
 	}
 }
 
-// The rot is too far into the shards for a store's glance at them, and no client reads the file.
-func TestRotThatOkToStopFindsIsRepairedAndTheStopIsThenAllowed(t *testing.T) {
-	o := newOperator(t, 6, client.Settings{Protection: "replicated"}, "--scrub-every", "336h")
-	// With a second gateway a commit might be hedged, and the late copy would move the block.
-	c, first := o.Client("n1"), map[string]string{}
-	var path string
-	var data []byte
-	var holders []string
-	// A scrub reads a store's first shard at once, so the file must be nobody's first.
-	for n := 0; n == 0 || slices.ContainsFunc(holders, func(name string) bool { return first[name] == path }); n++ {
-		path = fmt.Sprint("file", n)
-		data = o.content(path, 1<<20)
-		_, err := c.Publish(t.Context(), "tiles", []client.Change{client.Put(path, client.Bytes(data))}, client.PublishOptions{})
-		o.must(err)
-		holders = o.holders(path)
-		for _, name := range holders {
-			first[name] = cmp.Or(first[name], path)
+// awaitScrub waits for the rest of a store's pass, and for all of the next.
+func (o operator) awaitScrub(name string) {
+	const passes = "varve_scrub_passes_total"
+	from := o.NodeMetric(name, passes)
+	harness.Eventually(o.t, "a scrub of "+name, func() error {
+		if o.NodeMetric(name, passes) < from+2 {
+			return errors.New("it has not ended")
 		}
-	}
+		return nil
+	})
+}
+
+// The rot is too far into the shards for a store's glance at them, and no client reads the file.
+func TestRotThatAScrubFindsIsRepairedAndTheStopIsThenAllowed(t *testing.T) {
+	o := newOperator(t, 6, client.Settings{Protection: "replicated"}, "--scrub-every", "2s")
+	// With a second gateway a commit might be hedged, and the late copy would move the block.
+	path := "file"
+	data := o.content(path, 1<<20)
+	_, err := o.Client("n1").Publish(t.Context(), "tiles", []client.Change{client.Put(path, client.Bytes(data))}, client.PublishOptions{})
+	o.must(err)
+	holders := o.holders(path)
 	o.awaitOkToStop(holders[0])
 	for _, name := range holders[1:] {
 		o.rotAt(name, data[len(data)/2:][:32])
+	}
+	for _, name := range holders[1:] {
+		o.awaitScrub(name)
 	}
 	o.awaitOkToStop(holders[0])
 	o.Stop(holders[0])

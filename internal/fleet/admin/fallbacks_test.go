@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/upkeep/confirm"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -64,17 +65,25 @@ func TestAFallbackHoldsUpNoRemovalWhileItsBlockCanBeReadWithoutTheNode(t *testin
 	}
 }
 
-func TestOkToStopSeesALossThatNothingHasReported(t *testing.T) {
+// loseKnown is lose, as it is once a scrub or a read has met the shards.
+func (r *rig) loseKnown(pack *blockpb.Pack, places ...int) {
+	r.lose(pack, places...)
+	for _, place := range places {
+		r.propose(&pb.Command{Op: &pb.Command_Report{Report: &pb.Report{Names: block.NameOf(r.ns.Id, pack, pack.Shards[place]).Append(nil)}}})
+	}
+}
+
+func TestOkToStopSeesEachLossThatIsKnown(t *testing.T) {
 	r := newRig(t)
 	pack := r.publish("cited")
 	r.wantLeaveToStop(pack.Shards[0], pack.Shards[1])
-	r.lose(pack, 2)
+	r.loseKnown(pack, 2)
 	r.wantWords(r.whyNotStop(pack.Shards[0], pack.Shards[1]), "packs would become unreadable")
 	r.wantLeaveToStop(pack.Shards[0])
-	r.lose(pack, 1)
+	r.loseKnown(pack, 1)
 	r.wantWords(r.whyNotStop(pack.Shards[0]), "packs would become unreadable")
 	// A pack that is lost already forbids nothing.
-	r.lose(pack, 0)
+	r.loseKnown(pack, 0)
 	r.wantLeaveToStop(pack.Shards[0])
 }
 
@@ -82,9 +91,9 @@ func TestOkToStopSeesALastCopyInAFallback(t *testing.T) {
 	r := newRig(t)
 	old := r.publish("cited")
 	fresh := r.supersede("cited", old)
-	r.lose(old, 1, 2)
+	r.loseKnown(old, 1, 2)
 	r.wantLeaveToStop(old.Shards[0])
-	r.lose(fresh, 0, 1, 2)
+	r.loseKnown(fresh, 0, 1, 2)
 	r.wantWords(r.whyNotStop(old.Shards[0]), "packs would become unreadable")
 	r.wantWords(r.whyNotStop(old.Shards[1], old.Shards[0]), "packs would become unreadable")
 }

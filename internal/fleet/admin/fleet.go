@@ -30,17 +30,16 @@ const (
 
 // Fleet answers an operator, on any node.
 type Fleet struct {
-	net       *transport.Net
-	maps      *cluster.Cache
-	meta      *route.Client
-	silences  *silences
-	soundings soundings
-	turns     sync.Map // readers → *semaphore.Weighted
+	net      *transport.Net
+	maps     *cluster.Cache
+	meta     *route.Client
+	silences *silences
+	turns    sync.Map // node → *semaphore.Weighted
 }
 
 // New returns a Fleet, which needs no closing. downAfter is how long a node may be silent before it is marked down.
 func New(net *transport.Net, maps *cluster.Cache, client *route.Client, downAfter time.Duration) *Fleet {
-	return &Fleet{net: net, maps: maps, meta: client, silences: &silences{tooLong: 3 * downAfter}, soundings: soundings{patience: soundingPatience}}
+	return &Fleet{net: net, maps: maps, meta: client, silences: &silences{tooLong: 3 * downAfter}}
 }
 
 // refresh returns the root's map and its leader, or else this node's map and an error.

@@ -26,13 +26,10 @@ import (
 const (
 	// A store is asked to read about readingBytes at a time, and has readingPatience for that.
 	readingBytes, readingPatience = 64 << 20, 15 * time.Second
-	// All of a gateway's soundings together hold this many of a store's readers. Its removals hold as many again: they have
-	// only a minute, and would spend it in line behind a sounding that has a day's reading to do.
+	// All of a gateway's removals together hold this many of a store's readers.
 	readingsPerStore = 2
 	// A replica that has just started gets applyPatience to apply its log.
 	applyPatience, applyPoll = 5 * time.Second, 100 * time.Millisecond
-	// A sounding takes a page that has gone wrong again after this long.
-	setbackPause = time.Second
 )
 
 // removal is the question whether packs can do without some nodes. Rows say only where shards were put, and a store may have
@@ -43,10 +40,6 @@ type removal struct {
 	answered map[uint32]bool
 	// waiting are the groups that wait for the node under rule 8.
 	waiting []uint64
-	// passing says that the nodes only stop, which does no harm to a pack that cannot be read even with them.
-	passing bool
-	// began is set for a sounding, which may have hours of reading to lose.
-	began time.Time
 	// sound, if set, has the hashes of a namespace's pages that need no node, since a second replica mostly lists the same.
 	sound map[[sha256.Size]byte]bool
 }
@@ -57,11 +50,7 @@ func (r removal) objections(ctx context.Context, m *cluster.Map, patience time.D
 		needy = appendIf(found.answer > 0, needy, fmt.Sprintf("at least %d of %s", found.answer, found.ns.Name))
 		uncounted = appendIf(found.err != nil, uncounted, found.ns.Name)
 	}
-	if r.passing {
-		why.addIfAny("packs would become unreadable, since the other stores lack too many of their shards", needy)
-	} else {
-		why.addIfAny("the other stores lack too many shards of packs that it holds, which may be lost for good", needy)
-	}
+	why.addIfAny("the other stores lack too many shards of packs that it holds, which may be lost for good", needy)
 	why.addIfAny(cannotSay, uncounted)
 	return why
 }
@@ -124,22 +113,10 @@ func (r removal) countUnreadable(ctx context.Context, ns *clusterpb.Namespace, r
 		if packs, next, err = r.countPage(ctx, ns, replica, list); packs > 0 {
 			packs, next, err = r.countPage(ctx, ns, replica, list)
 		}
-		for until := time.Now().Add(r.setbackPatience()); (packs > 0 || err != nil) && ctx.Err() == nil && time.Until(until) > setbackPause; {
-			time.Sleep(setbackPause)
-			packs, next, err = r.countPage(ctx, ns, replica, list)
-		}
 		if list.From = next; packs > 0 || err != nil || len(next) == 0 {
 			return packs, err
 		}
 	}
-}
-
-// setbackPatience is how long to wait for an election, a store's restart or a repair. To give up would cost all the reading so far.
-func (r removal) setbackPatience() time.Duration {
-	if r.began.IsZero() {
-		return 0
-	}
-	return min(time.Since(r.began), orderPatience)
 }
 
 // countPage finds nothing in a namespace that has been deleted meanwhile.
@@ -172,29 +149,29 @@ func (r removal) countPage(ctx context.Context, ns *clusterpb.Namespace, replica
 
 // countNeedy counts the packs of a page that need the nodes, and the fallbacks that do and have a block's only copy.
 func (r removal) countNeedy(ctx context.Context, group uint64, page *pb.Held) int {
-	successors := page.Fallbacks.GetSuccessors()
-	needy, unreadable := r.unreadable(ctx, group, page.Packs, r.nodes), r.unreadable(ctx, group, successors, r.nodes)
-	var lastResorts []*blockpb.Pack
-	for _, found := range page.Fallbacks.GetFound() {
-		if slices.ContainsFunc(found.Successors, func(i uint32) bool { return slices.Contains(unreadable, successors[i]) }) {
-			lastResorts = append(lastResorts, found.Places[0].Pack)
-		}
-	}
-	if needy = append(needy, r.unreadable(ctx, group, lastResorts, r.nodes)...); !r.passing {
-		return len(needy)
-	}
-	present := r.present(ctx, group, needy, nil)
-	return countFunc(needy, func(pack *blockpb.Pack) bool {
-		return int(pack.Scheme.GetParity()) >= countFunc(pack.Shards, func(shard *blockpb.Shard) bool {
-			there, known := present[block.NameOf(group, pack, shard)]
-			return known && !there
-		})
-	})
+	lastResorts := fallbacksOf(page.Fallbacks, r.unreadable(ctx, group, page.Fallbacks.GetSuccessors()))
+	return len(r.unreadable(ctx, group, page.Packs)) + len(r.unreadable(ctx, group, lastResorts))
 }
 
-// unreadable returns the packs of which the stores, but for some, cannot read enough. Silence is not presence.
-func (r removal) unreadable(ctx context.Context, group uint64, packs []*blockpb.Pack, without []uint32) []*blockpb.Pack {
-	present := r.present(ctx, group, packs, without)
+// fallbacksOf returns the fallbacks that have a block of any of these successors.
+func fallbacksOf(page *pb.Fallbacks, successors []*blockpb.Pack) (packs []*blockpb.Pack) {
+	for _, found := range page.GetFound() {
+		if slices.ContainsFunc(found.Successors, func(i uint32) bool { return slices.Contains(successors, page.Successors[i]) }) {
+			packs = append(packs, found.Places[0].Pack)
+		}
+	}
+	return packs
+}
+
+// ruledOut reports whether a shard would be missing, as far as the rows and the roll call tell.
+func (r removal) ruledOut(shard *blockpb.Shard) bool {
+	node := r.maps.Map().Current(transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation})
+	return slices.Contains(r.nodes, shard.Node) || shard.Faulty || !r.answered[shard.Node] || node == nil || node.StoreDead
+}
+
+// unreadable returns the packs of which the other stores cannot read enough. Silence is not presence.
+func (r removal) unreadable(ctx context.Context, group uint64, packs []*blockpb.Pack) []*blockpb.Pack {
+	present := r.present(ctx, group, packs)
 	return filter(packs, func(pack *blockpb.Pack) bool {
 		missing := countFunc(pack.Shards, func(shard *blockpb.Shard) bool { return !present[block.NameOf(group, pack, shard)] })
 		return missing > int(pack.Scheme.GetParity())
@@ -208,15 +185,14 @@ type reading struct {
 	bytes int
 }
 
-// present says of shards whether the stores, but for some, read them now to their ends and find them sound. It leaves out those
+// present says of shards whether the other stores read them now to their ends and find them sound. It leaves out those
 // of a store that is asked and fails to say.
-func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pack, without []uint32) map[block.ShardName]bool {
+func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pack) map[block.ShardName]bool {
 	asked, present := map[transport.Peer][]*reading{}, map[block.ShardName]bool{}
 	for _, pack := range packs {
 		for _, shard := range pack.Shards {
 			peer := transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}
-			node := r.maps.Map().Current(peer)
-			if slices.Contains(without, shard.Node) || shard.Faulty || !r.answered[shard.Node] || node == nil || node.StoreDead {
+			if r.ruledOut(shard) {
 				present[block.NameOf(group, pack, shard)] = false
 				continue
 			}
@@ -248,25 +224,13 @@ func (r removal) present(ctx context.Context, group uint64, packs []*blockpb.Pac
 	return present
 }
 
-// readers are those of a store that one kind of question may hold.
-type readers struct {
-	node    uint32
-	passing bool
-}
-
 func (r removal) turnsAt(node uint32) *semaphore.Weighted {
-	turns, _ := r.turns.LoadOrStore(readers{node, r.passing}, semaphore.NewWeighted(readingsPerStore))
+	turns, _ := r.turns.LoadOrStore(node, semaphore.NewWeighted(readingsPerStore))
 	return turns.(*semaphore.Weighted)
 }
 
 // unsound waits for its turn, since an operator can wait and the store's clients cannot.
 func (r removal) unsound(ctx context.Context, on transport.Peer, asked *reading) ([]byte, error) {
-	// Or each in the queue would wait out a node that has failed. A removal cannot go by marks, since a root that waits takes none back.
-	if r.passing {
-		whileUp, cancel := r.maps.WhileUp(ctx, on.Node)
-		defer cancel()
-		ctx = whileUp
-	}
 	turns := r.turnsAt(on.Node)
 	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err

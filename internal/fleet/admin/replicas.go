@@ -87,14 +87,21 @@ type turnout struct {
 	full, low map[uint32]bool
 }
 
-func (f *Fleet) callOut(m *cluster.Map) turnout {
+func (f *Fleet) callOut(m *cluster.Map) turnout { return f.callOutWithin(m, answerPatience) }
+
+// callOutWithin gives the nodes that are marked down a time of their own.
+func (f *Fleet) callOutWithin(m *cluster.Map, markedDown time.Duration) turnout {
 	t := turnout{answered: map[uint32]bool{}, inDoubt: map[uint32]bool{}, replicas: map[uint64][]*fleetpb.Replica{}}
 	t.full, t.low = map[uint32]bool{}, map[uint32]bool{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range m.Members() {
 		calls.Add(1)
-		f.net.Go(cluster.Peer(node), transport.Calls, kindReplicas, transport.Raw(nil), answerPatience, func(response []byte, err error) {
+		timeout := answerPatience
+		if node.Down {
+			timeout = markedDown
+		}
+		f.net.Go(cluster.Peer(node), transport.Calls, kindReplicas, transport.Raw(nil), timeout, func(response []byte, err error) {
 			defer calls.Done()
 			answer := &fleetpb.Replicas{}
 			if err != nil || answer.UnmarshalVT(response) != nil {

@@ -10,13 +10,19 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-const noRoot = "the root group does not answer"
+const (
+	noRoot = "the root group does not answer"
+	// markedDownPatience keeps a dead machine from holding up each answer.
+	markedDownPatience = 500 * time.Millisecond
+)
 
 // OkToStop says whether, without the nodes, every group keeps a working majority, every pack that can be read still
 // can, and writes can be placed. A node that does not answer counts as down, whatever its mark.
@@ -39,26 +45,19 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 	if rootErr != nil {
 		return &varvepb.OkToStopResponse{Reasons: []string{noRoot}}, nil
 	}
-	why, t := f.judgeStop(ctx, m, stopping)
-	if len(why) == 0 {
-		began := time.Now()
-		// Nodes may have failed while the stores were reading.
-		if why = f.askStores(ctx, slices.Sorted(maps.Keys(stopping)), t); len(why) == 0 && time.Since(began) > answerPatience {
-			why, _ = f.judgeStop(ctx, f.maps.Map(), stopping)
-		}
-	}
+	why := f.judgeStop(ctx, m, stopping)
 	return &varvepb.OkToStopResponse{Ok: len(why) == 0, Reasons: why}, nil
 }
 
-// judgeStop goes by a roll call, and by the rows.
-func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint32]bool) (reasons, turnout) {
+// judgeStop goes by a roll call, and by the rows. A stop erases nothing, and rot is for scrubbing to find.
+func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint32]bool) reasons {
 	// This comes first, since it wakes each group and has it choose a leader if it lacks one.
 	settings := askAll(ctx, orderPatience, m, liveNamespaces(m), f.settings)
-	t := f.callOut(m)
+	t := f.callOutWithin(m, markedDownPatience)
 	// A store that is no longer in doubt may have told the root of its crash only just now.
 	m, _, rootErr := f.refresh(ctx)
 	if rootErr != nil {
-		return reasons{noRoot}, t
+		return reasons{noRoot}
 	}
 	silent := func(node uint32) bool { return !t.answered[node] }
 	away := func(node uint32) bool { return stopping[node] || silent(node) }
@@ -88,16 +87,17 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	}
 	why.addIfAny("too few stores would be left to place writes", unwritable)
 	var unreadable, doubted []string
-	for _, found := range f.becomeUnreadable(ctx, m, answering, silent, away, t.inDoubt) {
+	stop := removal{Fleet: f, nodes: slices.Sorted(maps.Keys(stopping)), answered: t.answered}
+	for _, found := range f.becomeUnreadable(ctx, m, answering, stop, silent, away, t.inDoubt) {
 		if mute = appendIf(found.err != nil, mute, found.ns.Name); found.err == nil {
 			unreadable = appendIf(found.answer.Lost > 0, unreadable, fmt.Sprintf("%d of %s", found.answer.Lost, found.ns.Name))
 			doubted = appendIf(found.answer.Doubted > 0, doubted, fmt.Sprintf("%d of %s", found.answer.Doubted, found.ns.Name))
 		}
 	}
 	why.addIfAny("packs would become unreadable", unreadable)
-	why.addIfAny("packs would depend on stores that have restarted, and whose shards are not checked yet", doubted)
+	why.addIfAny("packs would depend on stores that have restarted, and whose shards are not checked yet, or whose scrubbing is overdue", doubted)
 	why.addIfAny("namespaces did not count their packs", mute)
-	return why, t
+	return why
 }
 
 // staysWritable does not hold it against a stop that the cluster is full already.
@@ -113,7 +113,7 @@ func staysWritable(m *cluster.Map, settings *varvepb.Settings, awayNow, awayThen
 }
 
 // becomeUnreadable counts packs as they would be. Those that are unreadable already do not count as lost.
-func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces []*clusterpb.Namespace,
+func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces []*clusterpb.Namespace, stop removal,
 	awayNow, awayThen func(node uint32) bool, inDoubt map[uint32]bool,
 ) []finding[*pb.Counted] {
 	now, then := census{suspects: suspects(m, awayNow), fresh: true}, census{suspects: suspects(m, awayThen), fresh: true, doubtCrashed: true}
@@ -132,6 +132,28 @@ func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces
 		}
 		before, _, err := f.count(ctx, ns, now)
 		after.Lost -= min(before.Lost, after.Lost)
+		if err == nil && after.Lost == 0 {
+			after.Lost, err = stop.lastFallbacks(ctx, ns)
+		}
 		return after, err
 	})
+}
+
+// lastFallbacks counts the fallbacks that need the nodes, of blocks whose own packs are lost. Their shards are the only ones
+// that a stop has read, since no row records their faults. Such blocks are few, and soon moved.
+func (r removal) lastFallbacks(ctx context.Context, ns *clusterpb.Namespace) (count uint64, err error) {
+	withAll := removal{Fleet: r.Fleet, answered: r.answered}
+	for list := (&pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:], From: namespace.FromFallbacks()}); len(list.From) > 0; {
+		answer, _, err := r.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}})
+		if err != nil {
+			return 0, err
+		}
+		page := answer.Held.Fallbacks
+		lost := filter(page.GetSuccessors(), func(pack *blockpb.Pack) bool {
+			return countFunc(pack.Shards, r.ruledOut) > int(pack.Scheme.GetParity())
+		})
+		needy := r.unreadable(ctx, ns.Id, fallbacksOf(page, lost))
+		count, list.From = count+uint64(len(needy)-len(withAll.unreadable(ctx, ns.Id, needy))), answer.Held.Next
+	}
+	return count, ctx.Err()
 }

@@ -24,7 +24,7 @@ func (w *Witness) haveChecked(ctx context.Context, shards *store.Store) {
 
 // Doubts reports whether a store, which may be nil, may lack shards that neither the root nor their namespaces have been told of.
 func (w *Witness) Doubts(shards *store.Store) bool {
-	return shards != nil && (!w.Newborn && !w.startReported.Load() || shards.Losses() > 0 || len(shards.Faults()) > 0 || shards.Dead())
+	return shards != nil && (!w.Newborn && !w.startReported.Load() || shards.Losses() > 0 || len(shards.Faults()) > 0 || shards.Dead() || shards.ScrubOverdue())
 }
 
 func (w *Witness) reportCrash(ctx context.Context) error {

@@ -68,6 +68,9 @@ func takeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 	return page
 }
 
+// FromFallbacks is the `from` of a list of what a node holds that leaves out its packs.
+func FromFallbacks() []byte { return []byte{amongFallbacks} }
+
 func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	page := &pb.Held{}
 	held := func(shard *blockpb.Shard) bool {

@@ -131,11 +131,14 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 		defer s.leave()
 		f, slice := s.index.finder(), background.Slice{}
 		defer f.close()
-		answer := &storepb.Lacking{Format: wireFormat}
+		answer, lacks := &storepb.Lacking{Format: wireFormat}, s.lacksBySample
+		if asked.Sound {
+			lacks = s.lacks
+		}
 		for encoded := range slices.Chunk(asked.Names, block.ShardNameBytes) {
 			name, _ := block.ParseShardName(encoded)
 			slice.GiveWay()
-			lacking, err := s.lacks(&f, name)
+			lacking, err := lacks(&f, name)
 			if span := takeSpan(&asked); err == nil && !lacking && asked.Sound {
 				lacking, err = s.corrupt(name, span)
 			}
@@ -151,7 +154,7 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 	})
 }
 
-// Lacks returns those of some names, encoded end to end, that a store has no shard for, or one that is cut or begins unsoundly.
+// Lacks returns those of some names, encoded end to end, that a store has no shard for. It opens only a sample of them (sample.go).
 // An error says nothing of any.
 func (c *Client) Lacks(ctx context.Context, on transport.Peer, names []byte) ([]byte, error) {
 	return c.askLacks(ctx, on, &storepb.Lacks{Format: wireFormat, Names: names})

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// scrubNote has where the pass has got to, and how much of its time it has used.
+	// scrubNote has where the pass has got to, how much of its time it has used, and how long it has really taken.
 	scrubNote = "scrub"
 	// A pass is taken in this many steps at least, and they are no further apart than maxScrubTick.
 	minScrubSteps = 32
@@ -19,6 +19,8 @@ const (
 	// Shards come and go, so what is left of a pass is weighed again after this part of the time that is left.
 	weighingShare  = 8
 	saveScrubEvery = 10 * time.Second
+	// A pass is overdue once it has taken two periods, and this much more.
+	scrubSlack = time.Minute
 
 	// Finding a shard costs a disk about as much as reading this many bytes.
 	seekBytes        = 64 << 10
@@ -33,6 +35,8 @@ type scrubber struct {
 
 	next block.ShardName
 	used time.Duration
+	// began is when the pass would have begun, had the store been open all the while.
+	began time.Time
 	// weightLeft was last counted at weighedAt of the pass's time. credit is the weight that is due to be read.
 	weightLeft, credit float64
 	weighedAt          time.Duration
@@ -70,19 +74,37 @@ func (s *Store) Scrub(ctx context.Context, every time.Duration) {
 	}
 }
 
+// ScrubOverdue reports whether scrubbing is so far behind that the faults which it has found say little of the rest.
+func (s *Store) ScrubOverdue() bool {
+	due := s.scrubDue.Load()
+	return due != nil && time.Now().After(*due)
+}
+
+func (sc *scrubber) beginAt(began time.Time) {
+	sc.began = began
+	sc.scrubDue.Store(new(began.Add(sc.every).Add(sc.every).Add(scrubSlack)))
+}
+
 func (sc *scrubber) load() {
-	if note, _ := sc.disk.readNote(scrubNote); len(note) == block.ShardNameBytes+8 {
+	note, _ := sc.disk.readNote(scrubNote)
+	var taken time.Duration
+	if len(note) == block.ShardNameBytes+16 { // Format 4.10 did not keep this.
+		taken = time.Duration(binary.LittleEndian.Uint64(note[block.ShardNameBytes+8:]))
+	}
+	if len(note) >= block.ShardNameBytes+8 {
 		sc.next, _ = block.ParseShardName(note[:block.ShardNameBytes])
 		sc.used = time.Duration(binary.LittleEndian.Uint64(note[block.ShardNameBytes:]))
 		if sc.used > sc.every {
-			sc.used = 0 // The period has been shortened, and the rest of the pass gets a whole one.
+			sc.used, taken = 0, 0 // The period has been shortened, and the rest of the pass gets a whole one.
 		}
 	}
+	sc.beginAt(time.Now().Add(-taken))
 }
 
 func (sc *scrubber) save() {
 	if sc.disk.failure() == nil {
-		sc.disk.writeNote(scrubNote, binary.LittleEndian.AppendUint64(sc.next.Append(nil), uint64(sc.used)))
+		note := binary.LittleEndian.AppendUint64(sc.next.Append(nil), uint64(sc.used))
+		sc.disk.writeNote(scrubNote, binary.LittleEndian.AppendUint64(note, uint64(time.Since(sc.began))))
 	}
 }
 
@@ -107,6 +129,7 @@ func (sc *scrubber) step(ctx context.Context, elapsed time.Duration) error {
 			if sc.credit = 0; over {
 				sc.next, sc.used, sc.weighedAt = block.ShardName{}, 0, -sc.every
 				sc.scrubPasses.Add(1)
+				sc.beginAt(time.Now())
 			}
 			break
 		}

@@ -72,6 +72,8 @@ type Store struct {
 	readers  sync.WaitGroup
 
 	scrubbedBytes, scrubPasses atomic.Int64
+	scrubDue                   atomic.Pointer[time.Time]
+	sample                     sample
 
 	// A stream holds a place in `uploads` or `downloads` for its whole life, but a turn only while it
 	// waits for the disk, so that a sender that has stalled holds up no other.

@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"bytes"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+func TestOkToStopReadsNoShard(t *testing.T) {
+	r := newRig(t)
+	pack := r.publish("cited")
+	r.onRead.Store(new(func(node uint32) {
+		if bytes.Contains(debug.Stack(), []byte("serveLacks")) {
+			t.Errorf("node %d reads a shard", node)
+		}
+	}))
+	r.wantLeaveToStop(pack.Shards[0])
+}
+
+func TestARemovalLeavesMostOfAStoresReadersToItsClients(t *testing.T) {
+	r := newRig(t)
+	r.wantFewReadings(func(shard *blockpb.Shard) {
+		r.markDown(shard.Node)
+		must(t, r.remove(shard.Node))
+	})
+}
+
+// A store has 16 readers, for its clients too, and each namespace that is being gone through could hold one for seconds.
+func (r *rig) wantFewReadings(askAbout func(*blockpb.Shard)) {
+	t, shard := r.t, r.publish("cited").Shards[0]
+	for i := range leastAskedAtOnce {
+		settings := &varvepb.Settings{Protection: new(block.Replicated), Copies: &block.Scheme{Data: 1, Parity: 4}}
+		_, err := r.gateway.CreateNamespace(t.Context(), &varvepb.CreateNamespaceRequest{Name: fmt.Sprint("ns", i), Settings: settings})
+		must(t, err)
+		r.ns = r.maps.Map().Namespace(fmt.Sprint("ns", i))
+		r.publish("cited")
+	}
+	var mu sync.Mutex
+	reading, most := map[uint32]int{}, 0
+	count := func(node uint32, more int) {
+		mu.Lock()
+		defer mu.Unlock()
+		reading[node] += more
+		most = max(most, reading[node])
+	}
+	r.onRead.Store(new(func(node uint32) {
+		if !bytes.Contains(debug.Stack(), []byte("serveLacks")) {
+			return // The store's tidying reads too, but holds none of its readers.
+		}
+		count(node, 1)
+		time.Sleep(20 * time.Millisecond)
+		count(node, -1)
+	}))
+	askAbout(shard)
+	mu.Lock()
+	defer mu.Unlock()
+	if most == 0 || most > 2 {
+		t.Fatalf("a store was busy with %d readings at once", most)
+	}
+}
+
+func TestAStoreThatDoesNotAnswerTheRollCallIsNotCountedOn(t *testing.T) {
+	r := newRig(t)
+	pack := r.publish("cited")
+	r.wantLeaveToStop(pack.Shards[0], pack.Shards[1])
+	r.mesh.Stop(pack.Shards[2].Node)
+	r.wantWords(r.whyNotStop(pack.Shards[0], pack.Shards[1]), "packs would become unreadable")
+}
