@@ -1,0 +1,21 @@
+# 165. A power cut in a move, and a stop that hung
+
+## Seed 3002739, at 290dd8b: no leader for 30 s
+
+All five nodes were killed and four restarted, and both namespaces waited for the fifth. The first guess was a naming that had failed and was still to be retried, since the log was full of those.
+It was not. Both groups had promoted a learner within 30 ms of the kill. In five nodes a group has two notaries, and a restart needs both. One of them is the newcomer of every move.
+Once it votes, its own word no longer counts for it, so it could pass over nobody, and four voters need three.
+
+| option | result |
+| --- | --- |
+| Name anew as soon as there are four voters | It shortens the window, and this seed would still fall into it. |
+| Have `status` call the cluster unhealthy until the notaries fit | The simulation would then strike later. A power cut does not ask. |
+| Name the others first, and only then promote | Chosen. A move costs one more entry, and only where the set cannot spare a member. |
+
+In four nodes the learner is the only other node. If it replaces a voter that is down, the three that are up become the notaries. In a drain they cannot, and the group is about to have three machines anyway.
+
+## Seed 127352, at 7360404e: a clean stop hung on a full disk
+
+The notaries' files were suspected, since they were new. Reading them, and the closing of the log and the tables, found nothing. The simulation now logs the stacks of a node that does not stop, and those showed it at once.
+The node was dropping a replica, and waited for the log, which waited for room. The log gives up when it is closed, but the server closed it only after the drop had ended.
+The replicas now stop first, which ends every wait for room. `TestAStopEndsADropThatWaitsForRoom` stages it.
