@@ -62,11 +62,13 @@ type Host struct {
 	unflushedWork    atomic.Int64 // nanoseconds of applying that a crash would have to repeat
 
 	// ctx ends, with the reason, when the host is closed or its disk has failed.
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	loopDone chan struct{}
-	noting   sync.WaitGroup
-	closing  sync.Once
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	loopDone     chan struct{}
+	noting       sync.WaitGroup
+	closing      sync.Once
+	stopping     sync.Once
+	stoppedSound bool
 
 	retiring atomic.Bool
 }
@@ -133,8 +135,8 @@ func open(config Config, blank bool) (*Host, error) {
 // Close answers all that waits, and closes the disk. Views must be closed by their owners.
 func (h *Host) Close() (err error) {
 	h.closing.Do(func() {
-		sound := h.ctx.Err() == nil
-		h.cancel(errs.New(errs.Unavailable, "this node is shutting down"))
+		h.Stop()
+		sound := h.stoppedSound
 		<-h.loopDone
 		h.noting.Wait()
 		h.saveStarts()
@@ -146,6 +148,16 @@ func (h *Host) Close() (err error) {
 		}
 	})
 	return err
+}
+
+// Stop ends every replica, and with them each call that waits for room on the disk. The rows stay open until Close.
+func (h *Host) Stop() {
+	h.stopping.Do(func() {
+		h.stoppedSound = h.ctx.Err() == nil
+		if h.cancel(errs.New(errs.Unavailable, "this node is shutting down")); h.log != nil {
+			h.log.StopWaiting()
+		}
+	})
 }
 
 // flushForNextStart saves applying the log again. Nothing depends on it, so a slow disk is not waited for.

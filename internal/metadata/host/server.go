@@ -146,6 +146,7 @@ func (s *Server) Host() *consensus.Host { return s.host }
 // Close stops every replica.
 func (s *Server) Close() error {
 	s.stop()
+	s.host.Stop() // A replica that is being made or dropped may be waiting for room.
 	s.running.Wait()
 	return s.host.Close()
 }

@@ -70,6 +70,7 @@ type Log struct {
 	tail        tail
 
 	closing chan struct{}
+	hasty   atomic.Bool // no write waits for room
 	running sync.WaitGroup
 }
 
@@ -115,6 +116,9 @@ func (l *Log) Close() error {
 	l.running.Wait()
 	return l.closeFiles()
 }
+
+// StopWaiting has a write that finds no room fail, as it does at Close.
+func (l *Log) StopWaiting() { l.hasty.Store(true) }
 
 func (l *Log) closeFiles() error {
 	l.mu.Lock()

@@ -192,9 +192,12 @@ func (l *Log) withRoom(step func() error) error {
 		l.tail.full.Store(vfs.IsNoSpaceError(err))
 		select {
 		case <-time.After(roomPause):
+			if !l.hasty.Load() {
+				continue
+			}
 		case <-l.closing:
-			return errors.Join(ErrClosed, err)
 		}
+		return errors.Join(ErrClosed, err)
 	}
 }
 
